@@ -1,0 +1,18 @@
+package io.raceproof.protocol.batch;
+
+import io.raceproof.protocol.event.EventKind;
+import java.util.List;
+
+/**
+ * The part of a batch that completeness and the ledger depend on.
+ *
+ * @param eventCount the batch's events, weighted by {@link EventKind#eventCount()}
+ * @param unwatched the operations that the agent could not interpret since the previous batch
+ */
+public record BatchHeader(
+    BatchId id,
+    int eventCount,
+    Seal seal,
+    List<Gap> gaps,
+    EmitterLedger ledger,
+    List<UnwatchedOperation> unwatched) {}

@@ -1,0 +1,14 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.witness.Candidate;
+import java.io.IOException;
+import java.util.List;
+
+/** The controller's interface for witnesses. Calls block and may be retried. */
+public interface CandidateSink {
+  /** Returns one decision for each offer, in order. */
+  List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException;
+
+  /** Returns once a majority of controllers has stored {@code candidate}. */
+  void submitCandidate(Candidate candidate) throws IOException;
+}

@@ -1,0 +1,115 @@
+package io.raceproof.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Reads what {@link ByteWriter} wrote. Malformed input throws {@link FormatException}, and no
+ * length in the input allocates more than the input's size. Not thread-safe.
+ */
+public final class ByteReader {
+  private final byte[] array;
+  private final int limit;
+  private int position;
+
+  public ByteReader(Bytes bytes) {
+    this(bytes.unwrap(), 0, bytes.length());
+  }
+
+  public ByteReader(byte[] array, int offset, int length) {
+    this.array = array;
+    this.position = Objects.checkFromIndexSize(offset, length, array.length);
+    this.limit = offset + length;
+  }
+
+  /** Reads one unsigned byte. */
+  public int readByte() {
+    return array[skipBytes(1)] & 0xff;
+  }
+
+  public long readLong() {
+    return ByteBuffer.wrap(array).getLong(skipBytes(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new FormatException("varint before offset " + position + " is longer than 10 bytes");
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads a varint that must fit a non-negative {@code int}. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new FormatException(
+          "varint " + value + " before offset " + position + " is out of int range");
+    }
+    return (int) value;
+  }
+
+  /** Reads the count of the elements that follow, each of which occupies at least one byte. */
+  public int readCount() {
+    int count = readVarInt();
+    requireRemaining(count);
+    return count;
+  }
+
+  public Bytes readBytes() {
+    int start = skipBytes(readVarInt());
+    return Bytes.wrap(Arrays.copyOfRange(array, start, position));
+  }
+
+  public String readString() {
+    int count = readVarInt();
+    return new String(array, skipBytes(count), count, StandardCharsets.UTF_8);
+  }
+
+  public <E extends Enum<E>> E readEnum(E[] constants) {
+    int ordinal = readByte();
+    if (ordinal >= constants.length) {
+      throw new FormatException(
+          "unknown " + constants[0].getDeclaringClass().getSimpleName() + " code " + ordinal);
+    }
+    return constants[ordinal];
+  }
+
+  /** Advances by {@code count} bytes and returns the previous position. */
+  public int skipBytes(int count) {
+    requireRemaining(count);
+    position += count;
+    return position - count;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  private void requireRemaining(int count) {
+    if (count < 0 || count > remaining()) {
+      throw new FormatException(
+          "truncated input: expected "
+              + count
+              + " bytes at offset "
+              + position
+              + ", found "
+              + remaining());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.raceproof.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growable big-endian output buffer; the inverse of {@link ByteReader}. Not thread-safe. */
+public final class ByteWriter {
+  private byte[] array;
+  private int length;
+
+  public ByteWriter(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  public void writeByte(int value) {
+    ensureCapacity(1);
+    array[length++] = (byte) value;
+  }
+
+  public void writeLong(long value) {
+    ensureCapacity(Long.BYTES);
+    ByteBuffer.wrap(array).putLong(length, value);
+    length += Long.BYTES;
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 integer. */
+  public void writeVarLong(long value) {
+    ensureCapacity(10);
+    long rest = value;
+    while ((rest & ~0x7fL) != 0) {
+      array[length++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    array[length++] = (byte) rest;
+  }
+
+  /** Writes {@code value} zigzag-encoded, so that a small negative value is short. */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  public void writeRaw(byte[] source, int offset, int count) {
+    ensureCapacity(count);
+    System.arraycopy(source, offset, array, length, count);
+    length += count;
+  }
+
+  /** Writes the length of {@code bytes}, then its content. */
+  public void writeBytes(Bytes bytes) {
+    writeVarLong(bytes.length());
+    writeRaw(bytes.unwrap(), 0, bytes.length());
+  }
+
+  public void writeString(String text) {
+    writeBytes(Bytes.ofUtf8(text));
+  }
+
+  /** Writes the ordinal of {@code constant}: a stored enum may only gain constants at its end. */
+  @SuppressWarnings("EnumOrdinal")
+  public void writeEnum(Enum<?> constant) {
+    writeByte(constant.ordinal());
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Returns the backing array, valid up to {@link #length()} and until the next write. */
+  public byte[] array() {
+    return array;
+  }
+
+  public void clear() {
+    length = 0;
+  }
+
+  public Bytes toBytes() {
+    return Bytes.wrap(Arrays.copyOf(array, length));
+  }
+
+  private void ensureCapacity(int count) {
+    if (count > array.length - length) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
+    }
+  }
+}

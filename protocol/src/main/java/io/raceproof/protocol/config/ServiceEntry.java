@@ -1,0 +1,20 @@
+package io.raceproof.protocol.config;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a sandbox starts one service.
+ *
+ * @param workingDirectory absolute; defaults to the directory of the configuration file
+ * @param port the port on which the service listens; null if it has none or several
+ */
+public record ServiceEntry(
+    List<String> command,
+    Map<String, String> env,
+    String workingDirectory,
+    @Nullable Integer port,
+    @Nullable String owner,
+    Duration startupTimeout) {}

@@ -1,0 +1,4 @@
+package io.raceproof.protocol.event;
+
+/** One command's effect on one resource, with the resource's value before and after it. */
+public record Access(Resource resource, AccessType type, ValueSummary before, ValueSummary after) {}

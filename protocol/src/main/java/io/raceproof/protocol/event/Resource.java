@@ -1,0 +1,28 @@
+package io.raceproof.protocol.event;
+
+import io.raceproof.protocol.codec.Hashing;
+
+/**
+ * A unit of shared state.
+ *
+ * @param store the store's identity, equal for every client of it, such as {@code
+ *     redis://10.0.0.5:6379/0}
+ * @param key a Redis key, or a SQL row or predicate
+ * @param field a hash field, set member or column; empty for the whole key
+ */
+public record Resource(String store, String key, String field) {
+  /** Returns the hash of store and key, which selects the shard. */
+  public long hashKey() {
+    return Hashing.combineHashes(Hashing.hashText(store), Hashing.hashText(key));
+  }
+
+  public Resource withoutField() {
+    return field.isEmpty() ? this : new Resource(store, key, "");
+  }
+
+  public boolean overlaps(Resource other) {
+    return key.equals(other.key)
+        && store.equals(other.store)
+        && (field.isEmpty() || other.field.isEmpty() || field.equals(other.field));
+  }
+}

@@ -1,0 +1,32 @@
+package io.raceproof.protocol.finding;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** The result of replaying one candidate. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "verdict")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Verdict.Confirmed.class, name = "confirmed"),
+  @JsonSubTypes.Type(value = Verdict.Refuted.class, name = "refuted"),
+  @JsonSubTypes.Type(value = Verdict.Ordered.class, name = "ordered"),
+  @JsonSubTypes.Type(value = Verdict.Inconclusive.class, name = "inconclusive")
+})
+public sealed interface Verdict {
+  /** A feasible schedule reproduced a named harm. */
+  record Confirmed(Proof proof) implements Verdict {}
+
+  /** No explored schedule harmed. This holds for the witness, not for its signature. */
+  record Refuted(String reason) implements Verdict {}
+
+  /**
+   * The whole traces order the accesses, so nothing ran and the witness's class is still untested.
+   */
+  record Ordered(String reason) implements Verdict {}
+
+  /**
+   * The replay could not decide.
+   *
+   * @param remedy the configuration line or action that would decide it
+   */
+  record Inconclusive(String reason, String remedy) implements Verdict {}
+}

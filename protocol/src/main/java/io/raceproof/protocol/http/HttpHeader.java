@@ -1,0 +1,33 @@
+package io.raceproof.protocol.http;
+
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One HTTP header field. {@code name} is in lower case. */
+public record HttpHeader(String name, String value) {
+  public static Optional<String> findValue(List<HttpHeader> headers, String name) {
+    return headers.stream()
+        .filter(header -> header.name.equalsIgnoreCase(name))
+        .map(HttpHeader::value)
+        .findFirst();
+  }
+
+  static void writeAll(List<HttpHeader> headers, ByteWriter writer) {
+    writer.writeVarLong(headers.size());
+    for (HttpHeader header : headers) {
+      writer.writeString(header.name);
+      writer.writeString(header.value);
+    }
+  }
+
+  static List<HttpHeader> readAll(ByteReader reader) {
+    List<HttpHeader> headers = new ArrayList<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      headers.add(new HttpHeader(reader.readString(), reader.readString()));
+    }
+    return headers;
+  }
+}

@@ -1,0 +1,110 @@
+package io.raceproof.protocol.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.EnumNamingStrategies;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The JSON form of records: components only, snake_case names and enums, base64 bytes and RFC 3339
+ * times. Unknown fields are ignored, so that nodes of adjacent versions interoperate. The agent
+ * does not ship this package.
+ */
+public final class Json {
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+          .disable(
+              SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
+              SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
+              SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(new JavaTimeModule())
+          .addModule(
+              new SimpleModule()
+                  .setSerializerModifier(new RecordComponentFilter())
+                  .addSerializer(Bytes.class, new BytesSerializer())
+                  .addDeserializer(Bytes.class, new BytesDeserializer())
+                  .addSerializer(StepPath.class, ToStringSerializer.instance))
+          .build();
+
+  private Json() {}
+
+  public static byte[] encodeValue(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Decodes {@code json}, or throws {@link FormatException}. */
+  public static <T> T decodeValue(byte[] json, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new FormatException("expected " + type.getSimpleName() + ", found null");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new FormatException("malformed " + type.getSimpleName() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Omits a record's derived getters. */
+  private static final class RecordComponentFilter extends BeanSerializerModifier {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public List<BeanPropertyWriter> changeProperties(
+        SerializationConfig config,
+        BeanDescription description,
+        List<BeanPropertyWriter> properties) {
+      RecordComponent[] components = description.getBeanClass().getRecordComponents();
+      if (components != null) {
+        List<String> names = Arrays.stream(components).map(RecordComponent::getName).toList();
+        properties.removeIf(property -> !names.contains(property.getMember().getName()));
+      }
+      return properties;
+    }
+  }
+
+  private static final class BytesSerializer extends JsonSerializer<Bytes> {
+    @Override
+    public void serialize(Bytes value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      generator.writeBinary(value.unwrap());
+    }
+  }
+
+  private static final class BytesDeserializer extends JsonDeserializer<Bytes> {
+    @Override
+    public Bytes deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      return Bytes.wrap(parser.getBinaryValue());
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.raceproof.protocol.witness;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Trace;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A witness with everything that its replay needs.
+ *
+ * @param traces the conflicting traces, the related ones, and those linked to them by messages
+ * @param missingEvidence empty exactly when the candidate may be replayed
+ */
+public record Candidate(
+    Witness witness, List<Trace> traces, List<MissingEvidence> missingEvidence) {
+  public Optional<Trace> findTrace(long traceId) {
+    return traces.stream().filter(trace -> trace.traceId() == traceId).findFirst();
+  }
+
+  public Optional<Event> findEvent(EventId id) {
+    return findTrace(id.traceId()).flatMap(trace -> trace.findEvent(id.path()));
+  }
+}

@@ -1,0 +1,24 @@
+package io.raceproof.protocol.witness;
+
+import io.raceproof.protocol.event.EventId;
+import java.util.List;
+
+/**
+ * One occurrence of a signature.
+ *
+ * @param classId hash of each request's site sequence on the key, the locks held and the value kind
+ * @param first the earlier of the conflicting accesses
+ * @param relatedTraceIds other traces on this key: intervening writers, and examples of other paths
+ *     whose replies a replay may borrow
+ * @param startMicros the start of the earliest access of either request to the key
+ */
+public record Witness(
+    Signature signature,
+    long classId,
+    Anomaly anomaly,
+    long keyHash,
+    EventId first,
+    EventId second,
+    List<Long> relatedTraceIds,
+    long startMicros,
+    long endMicros) {}
