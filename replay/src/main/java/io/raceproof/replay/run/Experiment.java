@@ -1,0 +1,26 @@
+package io.raceproof.replay.run;
+
+import io.raceproof.protocol.event.Trace;
+import java.util.List;
+
+/**
+ * A suspect run and the reference runs that it is judged against: the whole input of the oracle.
+ *
+ * @param soloRuns each actor alone, by actor index
+ * @param serialRuns every order of two or more actors that the code lets run without overlap; with
+ *     three actors, the orders of each pair too
+ * @param issueOrder the causal order in which the actors' conflicting operations were issued, where
+ *     one exists and nothing enforces it: two messages by their publishes, work after a response
+ *     before the client's next request, the rest of a publisher before the delivery. Empty for
+ *     independent actors, parallel branches and retries
+ * @param suspect a run that production could perform. It may be serial if it reverses {@code
+ *     issueOrder} or an invariant uses {@code previous}
+ * @param recordedTraces the candidate's production traces
+ */
+public record Experiment(
+    StoreState seed,
+    List<Run> soloRuns,
+    List<Run> serialRuns,
+    List<Integer> issueOrder,
+    Run suspect,
+    List<Trace> recordedTraces) {}

@@ -1,0 +1,19 @@
+package io.raceproof.replay.run;
+
+import io.raceproof.protocol.event.Resource;
+import java.util.List;
+import java.util.Optional;
+
+/** The content of all of a sandbox's stores. A key with no entry is absent. */
+public record StoreState(List<Entry> entries) {
+  /** Returns the value of the key that {@code resource} belongs to. */
+  public Optional<StoredValue> findValue(Resource resource) {
+    return entries.stream()
+        .filter(entry -> entry.key.overlaps(resource))
+        .map(Entry::value)
+        .findFirst();
+  }
+
+  /** One key, with an empty field, and its value. */
+  public record Entry(Resource key, StoredValue value) {}
+}
