@@ -8,6 +8,18 @@ import io.raceproof.protocol.codec.Bytes;
  * @param target the {@code host:port} that a call addressed, the {@code :port} on which an entry
  *     arrived, a command's store identity, or the name of a queue or job
  * @param response empty unless {@code completion} is {@code REPLIED}
+ * @param seedHints what only a store's seeding reads, such as pre-images and script bodies. It is
+ *     no part of the exchange, so comparisons of operations ignore it
  */
 public record Operation(
-    Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {}
+    Protocol protocol,
+    String target,
+    Bytes request,
+    Bytes response,
+    Completion completion,
+    Bytes seedHints) {
+  public Operation(
+      Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
+    this(protocol, target, request, response, completion, Bytes.EMPTY);
+  }
+}

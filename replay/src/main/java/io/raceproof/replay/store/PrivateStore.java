@@ -1,0 +1,64 @@
+package io.raceproof.replay.store;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.run.StoreState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A private server inside one sandbox. Every event and operation passed to it addresses this
+ * server. One thread calls it, while no service command is executing.
+ */
+public interface PrivateStore extends Closeable {
+  /** Returns the loopback port on which services reach the server. */
+  int getPort();
+
+  /**
+   * Derives the state that preceded the replayed commands.
+   *
+   * @param events the recorded commands and deliveries, in recorded order
+   * @param replayed selects the events that runs will execute; the others only supply values that
+   *     those do not reveal
+   */
+  Seed deriveSeed(List<Event> events, Predicate<Event> replayed) throws IOException;
+
+  /** Sets what a recorded command's result depends on, and leaves all other state as it is. */
+  void restoreObservedValues(Event recordedCommand) throws IOException;
+
+  List<StoreState.Entry> snapshotEntries() throws IOException;
+
+  /** Expires {@code key}; returns false unless this server holds it with a time to live. */
+  default boolean fireExpiry(Resource key) throws IOException {
+    return false;
+  }
+
+  /** Returns false for a command that would block. */
+  default boolean canProceed(Operation command) throws IOException {
+    return true;
+  }
+
+  /** Whether a consumer's {@code poll} reads the queue that a recorded delivery came from. */
+  default boolean canReceive(Operation poll, Event recordedDelivery) {
+    return false;
+  }
+
+  /** Whether {@code poll} would return a message that this run published. */
+  default boolean hasMessage(Operation poll, String consumerId) throws IOException {
+    return false;
+  }
+
+  /**
+   * Must precede each release of a consumer's {@code poll}.
+   *
+   * @param consumerId identifies the polling process for the length of a run
+   * @param recordedDelivery the delivery whose messages the poll must return; null for what the run
+   *     has published, which may be nothing
+   */
+  default void preparePoll(Operation poll, String consumerId, @Nullable Event recordedDelivery)
+      throws IOException {}
+}

@@ -1,0 +1,12 @@
+package io.raceproof.replay.store;
+
+import io.raceproof.protocol.event.Protocol;
+import java.util.Set;
+
+/**
+ * A production store server, as services addressed it.
+ *
+ * @param host the IP address in the store's identity
+ * @param hostNames the DNS names that services resolved to {@code host}
+ */
+public record StoreAddress(Protocol protocol, String host, int port, Set<String> hostNames) {}

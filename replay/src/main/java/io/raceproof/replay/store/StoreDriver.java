@@ -1,0 +1,29 @@
+package io.raceproof.replay.store;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import java.io.IOException;
+import java.util.List;
+
+/** One kind of store or broker. Stateless and thread-safe; listed in {@link StoreDrivers}. */
+public interface StoreDriver {
+  Protocol getProtocol();
+
+  /** Returns the server that a command or delivery addressed. */
+  StoreAddress getAddress(Operation operation);
+
+  /** Starts an empty private server that stands in for {@code address}. */
+  PrivateStore startStore(StoreAddress address, StoreEnvironment environment) throws IOException;
+
+  /** Renders a command or delivery for a report, such as {@code GET stock:7}. */
+  String describeOperation(Event event);
+
+  /** Renders a command's result, in full. Equivalent results have equal text. */
+  String describeResult(Event command);
+
+  /** Returns the expiries that {@code commands}, in recorded order, show. */
+  default List<Expiry> findExpiries(List<Event> commands) {
+    return List.of();
+  }
+}

@@ -1,0 +1,17 @@
+package io.raceproof.replay.store;
+
+import io.raceproof.protocol.event.Protocol;
+import java.util.List;
+import java.util.Optional;
+
+/** The supported kinds of store. */
+public final class StoreDrivers {
+  private static final List<StoreDriver> DRIVERS = List.of();
+
+  private StoreDrivers() {}
+
+  /** Returns the driver for {@code protocol}, or empty if that is not a store's protocol. */
+  public static Optional<StoreDriver> findDriver(Protocol protocol) {
+    return DRIVERS.stream().filter(driver -> driver.getProtocol() == protocol).findFirst();
+  }
+}

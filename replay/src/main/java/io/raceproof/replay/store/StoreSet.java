@@ -1,0 +1,211 @@
+package io.raceproof.replay.store;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.replay.run.StoreState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The private servers of one sandbox, one for each production server. They start on first use and
+ * keep their ports until {@link #close()}. Thread-safe.
+ */
+public final class StoreSet implements Closeable {
+  /** The midpoint of a command's interval estimates when the server executed it. */
+  private static final Comparator<Event> RECORDED_ORDER =
+      Comparator.comparingLong(
+          event ->
+              event.position().startMicros()
+                  + (event.kind() == EventKind.ENTRY
+                      ? event.position().startMicros()
+                      : event.position().endMicros()));
+
+  private final StoreEnvironment environment;
+  private final Map<ServerKey, PrivateStore> stores = new LinkedHashMap<>();
+
+  public StoreSet(StoreEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns the expiries that {@code traces} show, in time order. */
+  public static List<Expiry> findExpiries(List<Trace> traces) {
+    List<Expiry> expiries = new ArrayList<>();
+    listStoreEvents(traces).stream()
+        .filter(event -> event.kind() == EventKind.COMMAND)
+        .collect(Collectors.groupingBy(event -> event.operation().protocol()))
+        .forEach(
+            (protocol, commands) -> expiries.addAll(getDriver(protocol).findExpiries(commands)));
+    expiries.sort(Comparator.comparingLong(Expiry::atMicros));
+    return expiries;
+  }
+
+  /** Starts the servers that {@code traces} address, and returns their routes. */
+  public List<StoreRoute> startStores(List<Trace> traces) throws IOException {
+    Set<StoreRoute> routes = new LinkedHashSet<>();
+    for (Event event : listStoreEvents(traces)) {
+      routes.add(startStore(getAddress(event.operation())));
+    }
+    return List.copyOf(routes);
+  }
+
+  /** Starts the server for {@code address} unless it is running. */
+  public StoreRoute startStore(StoreAddress address) throws IOException {
+    return new StoreRoute(address, getStore(address).getPort());
+  }
+
+  /** Returns the server that a command, poll or delivery addresses. */
+  public PrivateStore getStore(Operation operation) throws IOException {
+    return getStore(getAddress(operation));
+  }
+
+  private synchronized PrivateStore getStore(StoreAddress address) throws IOException {
+    PrivateStore store = stores.get(ServerKey.of(address));
+    if (store == null) {
+      store = getDriver(address.protocol()).startStore(address, environment);
+      stores.put(ServerKey.of(address), store);
+    }
+    return store;
+  }
+
+  /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
+  public Seed deriveSeed(List<Trace> traces, Predicate<Event> replayed) throws IOException {
+    startStores(traces);
+    return new CombinedSeed(listStoreEvents(traces), replayed);
+  }
+
+  public synchronized StoreState snapshotState() throws IOException {
+    List<StoreState.Entry> entries = new ArrayList<>();
+    for (PrivateStore store : stores.values()) {
+      entries.addAll(store.snapshotEntries());
+    }
+    entries.sort(
+        Comparator.comparing(
+            StoreState.Entry::key,
+            Comparator.comparing(Resource::store).thenComparing(Resource::key)));
+    return new StoreState(entries);
+  }
+
+  /** Expires {@code key}; returns false if it is absent or has no time to live. */
+  public synchronized boolean fireExpiry(Resource key) throws IOException {
+    for (PrivateStore store : stores.values()) {
+      if (store.fireExpiry(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    IOException failure = null;
+    for (PrivateStore store : stores.values()) {
+      try {
+        store.close();
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    stores.clear();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private static List<Event> listStoreEvents(List<Trace> traces) {
+    return traces.stream()
+        .flatMap(trace -> trace.events().stream())
+        .filter(StoreSet::isStoreEvent)
+        .sorted(RECORDED_ORDER)
+        .toList();
+  }
+
+  private static List<Event> filterByServer(List<Event> events, ServerKey server) {
+    return events.stream()
+        .filter(
+            event ->
+                isStoreEvent(event) && ServerKey.of(getAddress(event.operation())).equals(server))
+        .toList();
+  }
+
+  private static boolean isStoreEvent(Event event) {
+    return StoreDrivers.findDriver(event.operation().protocol()).isPresent();
+  }
+
+  private static StoreAddress getAddress(Operation operation) {
+    return getDriver(operation.protocol()).getAddress(operation);
+  }
+
+  private static StoreDriver getDriver(Protocol protocol) {
+    return StoreDrivers.findDriver(protocol)
+        .orElseThrow(
+            () -> new IllegalArgumentException("no store driver for protocol " + protocol));
+  }
+
+  private record ServerKey(Protocol protocol, String host, int port) {
+    static ServerKey of(StoreAddress address) {
+      return new ServerKey(address.protocol(), address.host(), address.port());
+    }
+  }
+
+  /** Derives each server's seed on first use, so that it covers servers that start later. */
+  private final class CombinedSeed implements Seed {
+    private final List<Event> recordedEvents;
+    private final Predicate<Event> replayed;
+    private final Map<ServerKey, Seed> seeds = new LinkedHashMap<>();
+
+    CombinedSeed(List<Event> recordedEvents, Predicate<Event> replayed) {
+      this.recordedEvents = recordedEvents;
+      this.replayed = replayed;
+    }
+
+    @Override
+    public void resetStores() throws IOException {
+      for (Seed seed : deriveSeeds().values()) {
+        seed.resetStores();
+      }
+    }
+
+    @Override
+    public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+      List<UnknownRead> reads = new ArrayList<>();
+      try {
+        deriveSeeds()
+            .forEach(
+                (server, seed) ->
+                    reads.addAll(seed.findUnknownReads(filterByServer(runEvents, server))));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return reads;
+    }
+
+    private Map<ServerKey, Seed> deriveSeeds() throws IOException {
+      synchronized (StoreSet.this) {
+        for (Map.Entry<ServerKey, PrivateStore> entry : stores.entrySet()) {
+          if (!seeds.containsKey(entry.getKey())) {
+            seeds.put(
+                entry.getKey(),
+                entry
+                    .getValue()
+                    .deriveSeed(filterByServer(recordedEvents, entry.getKey()), replayed));
+          }
+        }
+        return new LinkedHashMap<>(seeds);
+      }
+    }
+  }
+}
