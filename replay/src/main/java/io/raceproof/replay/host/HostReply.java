@@ -1,0 +1,18 @@
+package io.raceproof.replay.host;
+
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.sandbox.ServiceCheck;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one {@link HostRequest}. Exactly one of {@code verdict} and {@code check} is set.
+ *
+ * @param warmServices the services that have a running process
+ * @param buildPaths the files and directories from which the host has started services
+ */
+public record HostReply(
+    @Nullable Verdict verdict,
+    @Nullable ServiceCheck check,
+    Set<String> warmServices,
+    Set<String> buildPaths) {}

@@ -1,0 +1,24 @@
+package io.raceproof.replay.sandbox;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds the paths that a catalog entry may refer to. A result need not exist. */
+public final class CatalogPaths {
+  private static final Pattern SEPARATOR = Pattern.compile("[\\s:=,;@*\"']+");
+
+  private CatalogPaths() {}
+
+  /** Resolves each token of the command and environment against the working directory. */
+  public static List<Path> listPaths(ServiceEntry entry) {
+    Path workingDirectory = Path.of(entry.workingDirectory());
+    return Stream.concat(entry.command().stream(), entry.env().values().stream())
+        .flatMap(SEPARATOR::splitAsStream)
+        .filter(token -> !token.isEmpty())
+        .map(workingDirectory::resolve)
+        .toList();
+  }
+}

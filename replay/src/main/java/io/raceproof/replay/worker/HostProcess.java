@@ -1,0 +1,156 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.replay.host.HostReply;
+import io.raceproof.replay.host.HostRequest;
+import io.raceproof.replay.host.JsonPipe;
+import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.sandbox.CatalogPaths;
+import io.raceproof.replay.sandbox.ProcessTrees;
+import io.raceproof.replay.sandbox.TestbedSettings;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The worker's end of one confined host JVM. One thread sends requests; any thread may call {@link
+ * #close()}.
+ */
+final class HostProcess implements AutoCloseable {
+  private static final Set<String> INHERITED_VARIABLES =
+      Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", "RACEPROOF_SANDBOX_LOG");
+
+  private final Map<String, ServiceEntry> catalog;
+  private final Instant startTime = Instant.now();
+  private final Path scratchDirectory;
+  private final Process process;
+  private final JsonPipe pipe;
+  private volatile Set<String> warmServices = Set.of();
+  private Set<String> buildPaths = Set.of();
+
+  HostProcess(SandboxOptions options, Map<String, ServiceEntry> catalog) throws IOException {
+    this.catalog = catalog;
+    scratchDirectory =
+        Files.createTempDirectory(Files.createDirectories(options.workDirectory()), "sandbox-");
+    List<Path> classPath = splitPathList(System.getProperty("java.class.path"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                options
+                    .isolation()
+                    .wrapCommand(
+                        buildCommand(classPath), listVisiblePaths(options, catalog, classPath)))
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().keySet().retainAll(INHERITED_VARIABLES);
+    process = builder.start();
+    pipe = new JsonPipe(process.getInputStream(), process.getOutputStream());
+    pipe.writeMessage(
+        new TestbedSettings(
+            catalog,
+            options.agentJar().toString(),
+            scratchDirectory.toString(),
+            options.isolation() != Isolation.NONE,
+            options.getSlotMemoryBytes()));
+  }
+
+  HostReply sendRequest(HostRequest request) throws IOException {
+    pipe.writeMessage(request);
+    HostReply reply = pipe.readMessage(HostReply.class);
+    warmServices = reply.warmServices();
+    buildPaths = reply.buildPaths();
+    return reply;
+  }
+
+  Set<String> getWarmServices() {
+    return warmServices;
+  }
+
+  /**
+   * Whether the host runs the current builds of {@code currentCatalog}. Both its warm processes and
+   * its overlay mounts keep a replaced file's old content.
+   */
+  boolean isCurrent(Map<String, ServiceEntry> currentCatalog) {
+    return process.isAlive()
+        && catalog.equals(currentCatalog)
+        && buildPaths.stream().map(Path::of).noneMatch(this::hasChangedSinceStart);
+  }
+
+  @Override
+  public synchronized void close() {
+    ProcessTrees.killTree(process);
+    try (Stream<Path> paths = Files.walk(scratchDirectory)) {
+      paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+    } catch (IOException | UncheckedIOException alreadyDeleted) {
+      // An earlier call removed the directory.
+    }
+  }
+
+  private boolean hasChangedSinceStart(Path root) {
+    if (!Files.exists(root)) {
+      return false;
+    }
+    try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : paths.toList()) {
+        boolean isCode =
+            path.toString().endsWith(".class") || (path.equals(root) && Files.isRegularFile(path));
+        if (isCode
+            && ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant().isAfter(startTime)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException concurrentChange) {
+      return true;
+    }
+  }
+
+  private static List<String> buildCommand(List<Path> classPath) {
+    return List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xmx768m",
+        "-Xms64m",
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:-UsePerfData",
+        "-XX:+ExitOnOutOfMemoryError",
+        // Standard output carries the replies.
+        "-XX:+DisplayVMOutputToStderr",
+        "-Xlog:disable",
+        "-cp",
+        String.join(File.pathSeparator, classPath.stream().map(Path::toString).toList()),
+        "io.raceproof.replay.host.SandboxHost");
+  }
+
+  private static Set<Path> listVisiblePaths(
+      SandboxOptions options, Map<String, ServiceEntry> catalog, List<Path> classPath) {
+    Set<Path> paths = new HashSet<>(classPath);
+    paths.add(options.agentJar());
+    paths.add(options.workDirectory());
+    paths.add(Path.of(System.getProperty("java.home")));
+    for (String variable : List.of("PATH", "HOME", "JAVA_HOME")) {
+      paths.addAll(splitPathList(System.getenv().getOrDefault(variable, "/usr")));
+    }
+    for (ServiceEntry entry : catalog.values()) {
+      paths.add(Path.of(entry.workingDirectory()));
+      paths.addAll(CatalogPaths.listPaths(entry));
+    }
+    return paths;
+  }
+
+  private static List<Path> splitPathList(String pathList) {
+    return Stream.of(pathList.split(File.pathSeparator, -1))
+        .map(Path::of)
+        .map(Path::toAbsolutePath)
+        .toList();
+  }
+}

@@ -1,0 +1,125 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.host.HostReply;
+import io.raceproof.replay.host.HostRequest;
+import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.ServiceCheck;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sandbox, seen from outside. Its host JVM starts on first use, keeps service processes warm
+ * between jobs, and is replaced after a failure or a change of the catalog or of a build.
+ *
+ * <p>One thread submits jobs; any thread may call {@link #close()}.
+ */
+public final class Sandbox implements AutoCloseable {
+  private final SandboxOptions options;
+  private volatile @Nullable HostProcess host;
+  private boolean closed;
+
+  public Sandbox(SandboxOptions options) {
+    this.options = options;
+  }
+
+  /** Replays {@code candidate}. A failure of the sandbox is an inconclusive verdict. */
+  public Verdict proveCandidate(Candidate candidate, Configuration configuration) {
+    return requestVerdict(
+        new HostRequest.ProveCandidate(candidate, configuration.declarations()), configuration);
+  }
+
+  /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
+  public Verdict rerunBundle(Bundle bundle, Configuration configuration) {
+    return requestVerdict(
+        new HostRequest.RerunBundle(bundle, configuration.declarations()), configuration);
+  }
+
+  /** Starts {@code service} and reports whether it became ready. */
+  public ServiceCheck checkService(String service, Configuration configuration) {
+    try {
+      return Objects.requireNonNull(
+          sendRequest(new HostRequest.CheckService(service), configuration).check());
+    } catch (SandboxException e) {
+      return ServiceCheck.ofFailure(service, e);
+    }
+  }
+
+  Set<String> getWarmServices() {
+    HostProcess current = host;
+    return current == null ? Set.of() : current.getWarmServices();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (host != null) {
+      host.close();
+    }
+  }
+
+  private Verdict requestVerdict(HostRequest request, Configuration configuration) {
+    try {
+      return Objects.requireNonNull(sendRequest(request, configuration).verdict());
+    } catch (SandboxException e) {
+      return e.toVerdict();
+    }
+  }
+
+  private HostReply sendRequest(HostRequest request, Configuration configuration) {
+    HostProcess current = ensureHost(configuration);
+    long timeoutNanos = options.jobTimeout().toNanos();
+    long startNanos = System.nanoTime();
+    Future<?> killTask =
+        CompletableFuture.runAsync(
+            current::close, CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS));
+    try {
+      return current.sendRequest(request);
+    } catch (IOException | FormatException e) {
+      current.close();
+      throw new SandboxException(
+          System.nanoTime() - startNanos >= timeoutNanos
+              ? "the replay exceeded its timeout of " + options.jobTimeout().toSeconds() + " s"
+              : "the sandbox exited during the replay (" + e + ")",
+          "see the sandbox worker's standard error");
+    } finally {
+      killTask.cancel(false);
+    }
+  }
+
+  private synchronized HostProcess ensureHost(Configuration configuration) {
+    if (closed) {
+      throw new SandboxException("the sandbox is closed", "repeat the replay");
+    }
+    if (options.isolation() == Isolation.NONE && !options.allowUnisolated()) {
+      throw new SandboxException(
+          "kernel isolation is unavailable, so no service was run "
+              + Isolation.listDetectionErrors(),
+          "use Linux 5.11 or later with unprivileged user namespaces, and install bubblewrap 0.11 or util-linux and iproute2");
+    }
+    HostProcess current = host;
+    if (current != null && current.isCurrent(configuration.services())) {
+      return current;
+    }
+    if (current != null) {
+      current.close();
+    }
+    try {
+      current = new HostProcess(options, configuration.services());
+    } catch (IOException e) {
+      throw new SandboxException("the sandbox did not start: " + e, "run `raceproof doctor`");
+    }
+    host = current;
+    return current;
+  }
+}

@@ -1,0 +1,75 @@
+package io.raceproof.replay.worker;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.raceproof.replay.isolation.Isolation;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * How a machine runs sandboxes.
+ *
+ * @param slotCount the number of sandboxes, each of which replays one job at a time
+ * @param allowUnisolated whether to run services when {@code isolation} is {@code NONE}. A service
+ *     can then reach the network, so this is only for services with no outside dependency
+ */
+public record SandboxOptions(
+    int slotCount,
+    Path agentJar,
+    Path workDirectory,
+    Isolation isolation,
+    boolean allowUnisolated,
+    Duration jobTimeout) {
+  private static final int CORES_PER_SLOT = 2;
+  private static final long MIN_SLOT_MEMORY_BYTES = 3L << 30;
+
+  public SandboxOptions {
+    if (slotCount < 1) {
+      throw new IllegalArgumentException("slotCount must be at least 1, found " + slotCount);
+    }
+  }
+
+  /** Sizes the slots to this machine's cores and memory. */
+  public static SandboxOptions createDefault(Path agentJar, Path workDirectory) {
+    long slotCount =
+        Math.min(
+            Runtime.getRuntime().availableProcessors() / CORES_PER_SLOT,
+            getMemoryBudgetBytes() / MIN_SLOT_MEMORY_BYTES);
+    return new SandboxOptions(
+        (int) Math.max(1, slotCount),
+        agentJar.toAbsolutePath(),
+        workDirectory.toAbsolutePath(),
+        Isolation.detectAvailable(),
+        false,
+        Duration.ofMinutes(4));
+  }
+
+  public SandboxOptions withSlotCount(int count) {
+    return new SandboxOptions(
+        count, agentJar, workDirectory, isolation, allowUnisolated, jobTimeout);
+  }
+
+  public SandboxOptions withIsolation(Isolation kind) {
+    return new SandboxOptions(
+        slotCount, agentJar, workDirectory, kind, allowUnisolated, jobTimeout);
+  }
+
+  public SandboxOptions withUnisolatedFallback() {
+    return new SandboxOptions(slotCount, agentJar, workDirectory, isolation, true, jobTimeout);
+  }
+
+  public SandboxOptions withJobTimeout(Duration timeout) {
+    return new SandboxOptions(
+        slotCount, agentJar, workDirectory, isolation, allowUnisolated, timeout);
+  }
+
+  long getSlotMemoryBytes() {
+    return Math.max(MIN_SLOT_MEMORY_BYTES, getMemoryBudgetBytes() / slotCount);
+  }
+
+  /** Half of the memory: the rest is left to the node's other roles. */
+  private static long getMemoryBudgetBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / 2;
+  }
+}

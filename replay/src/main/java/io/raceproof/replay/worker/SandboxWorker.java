@@ -1,0 +1,181 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.isolation.Isolation;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leases jobs from a {@link ReplayQueue} and replays each in a sandbox slot.
+ *
+ * <p>One dispatcher thread leases only while a slot is idle, and picks the slot whose warm
+ * processes suit the job. A verdict that cannot be delivered is dropped: its lease then expires and
+ * the job runs again. Thread-safe.
+ */
+public final class SandboxWorker implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(SandboxWorker.class.getName());
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long RENEWAL_INTERVAL_MILLIS = 2000;
+  private static final long RETRY_INTERVAL_MILLIS = 500;
+  private static final int MAX_DELIVERY_ATTEMPTS = 60;
+
+  private final String workerId;
+  private final ReplayQueue queue;
+  private final Supplier<Configuration> configuration;
+  private final Isolation isolation;
+  private final List<Sandbox> slots;
+
+  /** Most recently used first. Only the dispatcher removes elements. */
+  private final BlockingDeque<Sandbox> idleSlots;
+
+  private final Set<Long> leasedJobIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong completedJobCount = new AtomicLong();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-worker"));
+
+  /** A snapshot of the worker's load. */
+  public record Status(
+      Isolation isolation, int slotCount, int busySlotCount, long completedJobCount) {}
+
+  /** {@code configuration} is read for each job, so that a reload takes effect. */
+  public SandboxWorker(
+      String workerId,
+      ReplayQueue queue,
+      Supplier<Configuration> configuration,
+      SandboxOptions options) {
+    this.workerId = workerId;
+    this.queue = queue;
+    this.configuration = configuration;
+    isolation = options.isolation();
+    slots = Stream.generate(() -> new Sandbox(options)).limit(options.slotCount()).toList();
+    idleSlots = new LinkedBlockingDeque<>(slots);
+  }
+
+  public void start() {
+    startTask(this::dispatchJobs);
+    startTask(this::renewLeases);
+  }
+
+  public Status getStatus() {
+    return new Status(isolation, slots.size(), leasedJobIds.size(), completedJobCount.get());
+  }
+
+  /** Ends every sandbox. Running jobs get no verdict and return to the queue. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    slots.forEach(Sandbox::close);
+  }
+
+  private void dispatchJobs() throws InterruptedException {
+    while (!threads.isShutdown()) {
+      idleSlots.addFirst(idleSlots.takeFirst());
+      ReplayJob job = leaseJob();
+      if (job == null) {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        continue;
+      }
+      Sandbox slot = selectSlot(job);
+      idleSlots.remove(slot);
+      leasedJobIds.add(job.jobId());
+      startTask(() -> runJob(job, slot));
+    }
+  }
+
+  private @Nullable ReplayJob leaseJob() {
+    try {
+      return queue.leaseJob(
+          workerId,
+          idleSlots.stream()
+              .flatMap(slot -> slot.getWarmServices().stream())
+              .collect(Collectors.toSet()));
+    } catch (IOException | RuntimeException e) {
+      LOGGER.log(Level.DEBUG, "cannot lease a replay job", e);
+      return null;
+    }
+  }
+
+  private Sandbox selectSlot(ReplayJob job) {
+    Set<String> services =
+        job.candidate().traces().stream()
+            .flatMap(trace -> trace.events().stream())
+            .map(event -> event.origin().service())
+            .collect(Collectors.toSet());
+    return Collections.max(
+        idleSlots,
+        Comparator.comparingLong(
+            slot -> slot.getWarmServices().stream().filter(services::contains).count()));
+  }
+
+  private void runJob(ReplayJob job, Sandbox slot) throws InterruptedException {
+    try {
+      Verdict verdict = slot.proveCandidate(job.candidate(), configuration.get());
+      for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
+        try {
+          queue.completeJob(workerId, job.jobId(), verdict);
+          completedJobCount.incrementAndGet();
+          return;
+        } catch (IOException e) {
+          LOGGER.log(
+              attempt == MAX_DELIVERY_ATTEMPTS ? Level.WARNING : Level.DEBUG,
+              "cannot deliver the verdict of job " + job.jobId(),
+              e);
+          Thread.sleep(RETRY_INTERVAL_MILLIS);
+        }
+      }
+    } finally {
+      leasedJobIds.remove(job.jobId());
+      idleSlots.addFirst(slot);
+    }
+  }
+
+  private void renewLeases() throws InterruptedException {
+    while (!threads.isShutdown()) {
+      Thread.sleep(RENEWAL_INTERVAL_MILLIS);
+      for (long jobId : leasedJobIds) {
+        try {
+          queue.renewLease(workerId, jobId);
+        } catch (IOException | RuntimeException e) {
+          LOGGER.log(Level.DEBUG, "cannot renew the lease of job " + jobId, e);
+        }
+      }
+    }
+  }
+
+  private void startTask(InterruptibleTask task) {
+    try {
+      threads.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (InterruptedException closing) {
+              Thread.currentThread().interrupt();
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      LOGGER.log(Level.DEBUG, "the worker closed before a task started", e);
+    }
+  }
+
+  private interface InterruptibleTask {
+    void run() throws InterruptedException;
+  }
+}
