@@ -1,0 +1,43 @@
+package io.raceproof.collector;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a collector listens for emitters and peers, and how it authenticates them.
+ *
+ * @param emitterToken empty to accept any emitter
+ * @param peerToken empty to accept any peer
+ * @param tlsContext holds this node's key and trusts its peers' certificates; null for plain TCP
+ */
+public record DataPort(
+    InetSocketAddress bindAddress,
+    String emitterToken,
+    String peerToken,
+    @Nullable SSLContext tlsContext) {
+  public DataPort {
+    if (bindAddress.isUnresolved()) {
+      throw new IllegalArgumentException("bindAddress " + bindAddress + " does not resolve");
+    }
+    if (!bindAddress.getAddress().isLoopbackAddress()
+        && (emitterToken.isEmpty() || peerToken.isEmpty() || tlsContext == null)) {
+      throw new IllegalArgumentException(
+          "bindAddress "
+              + bindAddress
+              + " is not loopback, so it needs an emitter token, a peer token and TLS");
+    }
+  }
+
+  public static DataPort onLoopback(int port) {
+    return new DataPort(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), "", "", null);
+  }
+
+  /** Omits the tokens. */
+  @Override
+  public String toString() {
+    return bindAddress.toString();
+  }
+}

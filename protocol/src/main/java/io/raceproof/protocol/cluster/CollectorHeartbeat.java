@@ -1,0 +1,22 @@
+package io.raceproof.protocol.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A collector's report, sent every 500 ms. Its lists are idempotent, and repeat until a call
+ * succeeds.
+ *
+ * @param mapEpoch the epoch of the last map that a reply carried; 0 before the first
+ * @param rosterVersion the version of the last roster that a reply carried; -1 before the first
+ * @param servicePatterns key patterns that the roster does not list yet
+ * @param status present about once per second
+ */
+public record CollectorHeartbeat(
+    Member member,
+    long mapEpoch,
+    long rosterVersion,
+    List<EmitterRegistration> registrations,
+    List<Retirement> retirements,
+    List<ServicePatterns> servicePatterns,
+    @Nullable CollectorStatus status) {}

@@ -1,0 +1,50 @@
+package io.raceproof.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * One collector's share of the cluster status. Counts are cumulative for its incarnation.
+ *
+ * @param emitters the emitters that the collector owns
+ * @param defects what holds up or invalidates recent windows, among {@code emitters}. A late batch
+ *     may overlap windows that were complete before it arrived
+ * @param drained whether the collector owns no partition and other collectors hold its batches
+ */
+public record CollectorStatus(
+    Ingestion ingestion,
+    Windows windows,
+    List<EmitterProgress> emitters,
+    List<WindowDefect> defects,
+    List<HotKey> hotKeys,
+    boolean drained) {
+  /**
+   * The receiving side of a collector.
+   *
+   * @param pendingEvents acknowledged events that shards have not confirmed. No {@link
+   *     EmitterProgress} includes them yet
+   * @param refusalReason why batches are refused; empty if they are accepted
+   */
+  public record Ingestion(
+      int connectionCount,
+      long acknowledgedEvents,
+      long pendingEvents,
+      long lagMillis,
+      long storedBytes,
+      long writtenBytes,
+      boolean sampling,
+      String refusalReason) {}
+
+  /**
+   * Counts of windows: seconds of the partitions that the collector owns.
+   *
+   * @param recentSeconds the last 30 decided seconds, oldest first
+   */
+  public record Windows(
+      long open, long complete, long incomplete, List<WindowSecond> recentSeconds) {}
+
+  /** The decided windows of one second. */
+  public record WindowSecond(long epochSecond, int complete, int incomplete) {}
+
+  /** A frequently accessed key. {@code key} is empty until a trace has revealed its name. */
+  public record HotKey(long keyHash, String key, long accessesPerSecond) {}
+}

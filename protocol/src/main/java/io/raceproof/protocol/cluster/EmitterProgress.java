@@ -1,0 +1,19 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import java.util.List;
+
+/**
+ * What an emitter's owner knows of it. Event counts cover the emitter's whole life.
+ *
+ * @param analyzedEvents at most {@code ledger.acknowledged()}; the difference is pending
+ * @param unwatched totals since the current map epoch's oldest retained batch
+ */
+public record EmitterProgress(
+    long emitterId,
+    long lastSequence,
+    long sealedThroughMicros,
+    EmitterLedger ledger,
+    long analyzedEvents,
+    List<UnwatchedOperation> unwatched) {}

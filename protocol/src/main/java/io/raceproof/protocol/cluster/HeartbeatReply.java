@@ -1,0 +1,24 @@
+package io.raceproof.protocol.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's answer to a {@link CollectorHeartbeat}.
+ *
+ * @param assignment null if the heartbeat's map epoch and roster version are both current
+ */
+public record HeartbeatReply(@Nullable Assignment assignment) {
+  /**
+   * A map and the part of the roster that the collector owns under it.
+   *
+   * @param roster the emitters for which {@link ClusterMap#isOwner} holds, including those retired
+   *     in the last 10 minutes
+   * @param servicePatterns the known patterns of the services in {@code roster}
+   */
+  public record Assignment(
+      ClusterMap map,
+      long rosterVersion,
+      List<RosterEntry> roster,
+      List<ServicePatterns> servicePatterns) {}
+}

@@ -1,0 +1,38 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.Set;
+
+/**
+ * A time range, inclusive at both ends, in which one emitter's accesses are missing or late.
+ *
+ * @param endMicros {@link Long#MAX_VALUE} if the range is open
+ * @param ids pattern ids or key hashes, according to {@code scope}
+ * @param permanent false if a batch that arrives before the window's deadline removes the defect
+ */
+public record WindowDefect(
+    MissingEvidence evidence,
+    long startMicros,
+    long endMicros,
+    Scope scope,
+    Set<Long> ids,
+    boolean permanent) {
+  /** The resources that a defect affects. */
+  public enum Scope {
+    ALL,
+    PATTERNS,
+    KEYS
+  }
+
+  public boolean overlapsRange(long fromMicros, long throughMicros) {
+    return startMicros <= throughMicros && endMicros >= fromMicros;
+  }
+
+  public boolean affectsResource(long patternId, long keyHash) {
+    return switch (scope) {
+      case ALL -> true;
+      case PATTERNS -> ids.contains(patternId);
+      case KEYS -> ids.contains(keyHash);
+    };
+  }
+}
