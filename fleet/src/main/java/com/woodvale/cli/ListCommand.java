@@ -1,0 +1,19 @@
+package com.woodvale.cli;
+
+import com.woodvale.scenario.Variant;
+import com.woodvale.scenario.Variants;
+import picocli.CommandLine.Command;
+
+@Command(name = "list", description = "List every bug and twin with its row.")
+final class ListCommand implements Runnable {
+  @Override
+  public void run() {
+    for (Variant variant : Variants.ALL) {
+      System.out.printf(
+          "%2d  %-30s %s%n",
+          variant.scenario().row(),
+          variant.name(),
+          variant.isBug() ? "bug, fixed by " + variant.fixName() : "twin");
+    }
+  }
+}

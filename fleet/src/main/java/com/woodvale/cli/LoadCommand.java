@@ -1,0 +1,33 @@
+package com.woodvale.cli;
+
+import com.woodvale.harness.DataDirectory;
+import com.woodvale.harness.FleetRun;
+import com.woodvale.load.FlowAudit;
+import com.woodvale.load.HostAudit;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "load",
+    description =
+        "Send this host's share of the traffic to a running fleet, and replace its audit.")
+final class LoadCommand implements Callable<Integer> {
+  @Mixin DirectoryOption data = new DirectoryOption();
+  @Mixin LoadOptions load = new LoadOptions();
+
+  @Option(
+      names = "--host-index",
+      paramLabel = "I",
+      description = "This host's index in the host list. Default: 0.")
+  int hostIndex;
+
+  @Override
+  public Integer call() {
+    DataDirectory directory = data.getDirectory();
+    HostAudit audit =
+        FleetRun.sendTraffic(directory, load.buildShare(directory.readTopology(), hostIndex));
+    return FlowAudit.sumCounts(audit.flows()).failed() == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,74 @@
+package com.woodvale.cli;
+
+import com.woodvale.harness.Build;
+import com.woodvale.load.LoadGenerator;
+import com.woodvale.plan.Topology;
+import com.woodvale.scenario.LoadProfile;
+import com.woodvale.util.Ranges;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options that determine the traffic. */
+final class LoadOptions {
+  private static final int MAX_JOB_SECONDS = 30;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "Duration of the traffic. Default: 30.")
+  int seconds = 30;
+
+  @Option(
+      names = "--trial-rate",
+      paramLabel = "RATE",
+      description = "Trials per second of each flow. Default: 0.5.")
+  double trialRate = 0.5;
+
+  @Option(
+      names = "--checkout-rate",
+      paramLabel = "RATE",
+      description = "Checkouts per second of the whole fleet. Default: 3.")
+  double checkoutRate = 3;
+
+  @Option(
+      names = "--hot-rate",
+      paramLabel = "RATE",
+      description = "Accesses per second to each hot row. Default: 500.")
+  double hotRate = 500;
+
+  @Option(
+      names = "--races-from",
+      paramLabel = "S",
+      description = "Second of the run at which requests start to overlap. Default: 0.")
+  int racesFromSeconds;
+
+  @Option(names = "--fixed", description = "Use the fixed build, in which no flow may do harm.")
+  boolean isFixedBuild;
+
+  Build getBuild() {
+    return isFixedBuild ? Build.FIXED : Build.BUGGY;
+  }
+
+  LoadGenerator.Share buildShare(Topology topology, int hostIndex) {
+    Ranges.requireInRange("--host-index", hostIndex, 0, topology.hosts().size() - 1);
+    Ranges.requireInRange("--seconds", seconds, 1, 1_000_000);
+    Ranges.requireInRange("--races-from", racesFromSeconds, 0, seconds - 1);
+    Ranges.requireInRange("--trial-rate", trialRate, 0, 10_000);
+    Ranges.requireInRange("--checkout-rate", checkoutRate, 0, 1_000_000);
+    Ranges.requireInRange("--hot-rate", hotRate, 10, 1_000_000);
+    Duration jobLatency =
+        Duration.ofSeconds(
+            Math.max(2, Math.min(MAX_JOB_SECONDS, (seconds - racesFromSeconds) / 2)));
+    return new LoadGenerator.Share(
+        topology,
+        hostIndex,
+        new LoadProfile(
+            Duration.ofSeconds(seconds),
+            trialRate,
+            checkoutRate,
+            hotRate,
+            Duration.ofSeconds(racesFromSeconds),
+            jobLatency),
+        isFixedBuild);
+  }
+}

@@ -1,0 +1,142 @@
+package com.woodvale.cli;
+
+import com.woodvale.harness.FreePorts;
+import com.woodvale.plan.FleetSpec;
+import com.woodvale.plan.HostList;
+import com.woodvale.plan.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that determine a {@link FleetSpec}. */
+final class PlanOptions {
+  private static final List<String> DEMO_FLOWS =
+      List.of(
+          "stock/write-back",
+          "stock/decrement",
+          "payment/check-first",
+          "payment/claim",
+          "payment/idempotency-key",
+          "last-unit");
+  private static final int CORES_PER_PROCESS = 4;
+  private static final int MAX_LOCAL_PROCESS_COUNT = 6;
+
+  @Option(
+      names = "--services",
+      paramLabel = "N",
+      description = "Service count, up to 400. Default: 40.")
+  @Nullable Integer serviceCount;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "K",
+      description = "Seed of the flows and the traffic. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description =
+          "Catalog entries that host the services. Default: 2 to 6 by core count; one per service on several hosts.")
+  @Nullable Integer processCount;
+
+  @Option(
+      names = "--instances",
+      paramLabel = "N",
+      description = "Service JVMs in total. Default: processes + 1.")
+  @Nullable Integer instanceCount;
+
+  @Option(
+      names = "--redis-shards",
+      paramLabel = "N",
+      description = "Default: one per 10 hosts, at least 2.")
+  @Nullable Integer redisShardCount;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Default: one per 20 hosts, at least 1.")
+  @Nullable Integer gatewayCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "First port. Default: a free range below 16384.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--rows",
+      split = ",",
+      paramLabel = "ROW",
+      description = "Run these rows. Row 0 is checkouts only. Default: all.")
+  List<Integer> rows = new ArrayList<>();
+
+  @Option(
+      names = "--flows",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Run these scenarios or scenario/variant names; see the list command.")
+  List<String> flows = new ArrayList<>();
+
+  @Option(
+      names = "--twin-copies",
+      paramLabel = "N",
+      description = "Differently generated copies of each twin, 0 to 6. Default: 1.")
+  int twinCopyCount = 1;
+
+  @Option(
+      names = "--hot-rows",
+      description = "Add two hot rows: one race harms once, the other only at the last unit.")
+  boolean hasHotRows;
+
+  @Option(
+      names = "--plain",
+      description = "Do not vary the flows: Jedis, JSON, no extra hops, every trial contended.")
+  boolean isPlain;
+
+  @Option(
+      names = "--demo",
+      description =
+          "Two services with a lost update, a double charge, an oversell and their twins.")
+  boolean isDemo;
+
+  /** On one host, {@code extraPortCount} ports after the fleet's own are free too. */
+  Topology buildTopology(List<String> hosts, int extraPortCount) {
+    int hostCount = HostList.expandRanges(hosts).size();
+    int services = Objects.requireNonNullElse(serviceCount, isDemo ? 2 : 40);
+    int localProcesses =
+        Math.max(
+            2,
+            Math.min(
+                MAX_LOCAL_PROCESS_COUNT,
+                Runtime.getRuntime().availableProcessors() / CORES_PER_PROCESS));
+    int processes =
+        Objects.requireNonNullElse(
+            processCount, hostCount > 1 ? services : Math.min(services, localProcesses));
+    var size =
+        new FleetSpec.Size(
+            services,
+            processes,
+            Objects.requireNonNullElse(
+                instanceCount, isDemo || processes == 1 ? processes : processes + 1),
+            Objects.requireNonNullElse(redisShardCount, Math.max(2, hostCount / 10)),
+            Objects.requireNonNullElse(gatewayCount, Math.max(1, hostCount / 20)));
+    var selection =
+        new FleetSpec.Selection(
+            rows,
+            isDemo && flows.isEmpty() ? DEMO_FLOWS : flows,
+            twinCopyCount,
+            hasHotRows,
+            isPlain || isDemo);
+    int firstPort =
+        basePort != null
+            ? basePort
+            : hostCount > 1
+                ? FreePorts.FIRST_PORT
+                : FreePorts.findRange(size.countListeners() + extraPortCount);
+    return new Topology(
+        new FleetSpec(FleetSpec.FORMAT_VERSION, seed, size, selection, hosts, firstPort));
+  }
+}

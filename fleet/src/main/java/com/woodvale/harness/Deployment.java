@@ -1,0 +1,125 @@
+package com.woodvale.harness;
+
+import com.woodvale.gateway.GatewayPaths;
+import com.woodvale.host.GatewayMain;
+import com.woodvale.plan.Topology;
+import com.woodvale.util.Address;
+import com.woodvale.util.Document;
+import com.woodvale.util.Http;
+import com.woodvale.util.Threads;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One host's share of a fleet's processes. {@link #stopProcesses} may be called from any thread.
+ */
+public final class Deployment {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  private final ProcessGroup processes;
+
+  public Deployment(DataDirectory directory) {
+    this.processes = new ProcessGroup(directory);
+  }
+
+  /**
+   * Returns when the processes of all hosts accept connections.
+   *
+   * @param jvmOptions options for the service JVMs, such as those of the agent
+   */
+  public void startProcesses(Topology topology, int hostIndex, Build build, List<String> jvmOptions)
+      throws IOException {
+    String host = topology.hosts().get(hostIndex);
+    for (Address shard : selectLocal(topology.redisShards(), host)) {
+      processes.startProcess(
+          "redis-" + shard.port(),
+          List.of(
+              findRedisProgram(),
+              "--bind",
+              topology.getBindHost(shard),
+              "--port",
+              Integer.toString(shard.port()),
+              "--protected-mode",
+              "no",
+              "--save",
+              "",
+              "--maxclients",
+              "60000"),
+          Map.of());
+    }
+    for (Address gateway : selectLocal(topology.gateways(), host)) {
+      processes.startProcess(
+          "gateway-" + gateway.port(),
+          Catalog.buildJavaCommand(
+              "-cp", build.getJarFile().toString(), GatewayMain.class.getName()),
+          Catalog.buildListenerEnvironment(topology, gateway));
+    }
+    topology.redisShards().forEach(this::waitUntilListening);
+    List<Address> listeners = new ArrayList<>(topology.gateways());
+    for (int processIndex = 0;
+        processIndex < topology.spec().size().processCount();
+        processIndex++) {
+      String name = topology.getProcessName(processIndex);
+      listeners.addAll(topology.getInstances(processIndex));
+      for (Address instance : selectLocal(topology.getInstances(processIndex), host)) {
+        Catalog.Service service = Catalog.describeInstance(topology, build, processIndex, instance);
+        List<String> command = new ArrayList<>(service.command());
+        command.addAll(command.indexOf("-jar"), jvmOptions);
+        command.add(1, "-Draceproof.service=" + name);
+        processes.startProcess(name + "-" + instance.port(), command, service.env());
+      }
+    }
+    listeners.forEach(this::waitUntilListening);
+  }
+
+  public void stopProcesses() throws IOException {
+    processes.stopAll();
+  }
+
+  /** Asks the running gateways how many calls they got that no live trial can have made. */
+  public static long countReplayedGatewayCalls(Topology topology) {
+    return topology.gateways().stream()
+        .mapToLong(
+            gateway ->
+                Http.send(Http.buildPost(gateway.toUri(GatewayPaths.READ_TOTALS), Document.EMPTY))
+                    .body()
+                    .getLong("replayed_calls"))
+        .sum();
+  }
+
+  private void waitUntilListening(Address address) {
+    Threads.waitUntil(
+        address + " accepts connections",
+        STARTUP_TIMEOUT,
+        () -> {
+          processes.requireAllAlive();
+          try (Socket socket = new Socket()) {
+            socket.connect(
+                new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
+            return true;
+          } catch (IOException e) {
+            return false;
+          }
+        });
+  }
+
+  private static List<Address> selectLocal(List<Address> addresses, String host) {
+    return addresses.stream().filter(address -> address.host().equals(host)).toList();
+  }
+
+  private static String findRedisProgram() {
+    boolean hasValkey =
+        Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "valkey-server")));
+    return hasValkey ? "valkey-server" : "redis-server";
+  }
+}

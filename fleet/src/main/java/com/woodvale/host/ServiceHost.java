@@ -1,0 +1,114 @@
+package com.woodvale.host;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.woodvale.plan.FleetSpec;
+import com.woodvale.plan.Flow;
+import com.woodvale.plan.FlowGenerator;
+import com.woodvale.plan.Topology;
+import com.woodvale.platform.Component;
+import com.woodvale.platform.ConsumerLoop;
+import com.woodvale.platform.Role;
+import com.woodvale.platform.ServiceClient;
+import com.woodvale.platform.Shop;
+import com.woodvale.scenario.Variant;
+import com.woodvale.store.Redis;
+import com.woodvale.util.Document;
+import com.woodvale.util.Http;
+import com.woodvale.util.Json;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Runs the services of one process. The routes are complete before the server starts, and read-only
+ * then.
+ */
+final class ServiceHost {
+  private final Topology topology;
+  private final int processIndex;
+  private final Map<String, Function<Document, Http.Response>> routes = new HashMap<>();
+
+  private ServiceHost(Topology topology, int processIndex) {
+    this.topology = topology;
+    this.processIndex = processIndex;
+  }
+
+  /** Starts the process. {@code build} gives the code that this build has for a variant. */
+  static void startFromEnvironment(Function<Variant, List<Component>> build) throws IOException {
+    Topology topology =
+        new Topology(
+            Json.parse(HostEnvironment.readVariable(HostEnvironment.FLEET), FleetSpec.class));
+    ServiceHost host =
+        new ServiceHost(
+            topology,
+            Integer.parseInt(HostEnvironment.readVariable(HostEnvironment.PROCESS_INDEX)));
+    for (Flow flow : FlowGenerator.generateFlows(topology)) {
+      host.installFlow(flow, build.apply(flow.variant()));
+    }
+    Http.startServer(HostEnvironment.readBindAddress(), host::routeRequest);
+  }
+
+  private Http.Response routeRequest(HttpExchange exchange, Document request) {
+    Function<Document, Http.Response> route = routes.get(exchange.getRequestURI().getPath());
+    return route == null
+        ? new Http.Response(404, Document.refuse("no route for " + exchange.getRequestURI()))
+        : route.apply(request);
+  }
+
+  private void installFlow(Flow flow, List<Component> components) {
+    Shop shop =
+        flow.createShop(
+            new Redis(
+                topology.redisShards(), flow.traits().client(), flow.traits().logsSlowCommands()));
+    FleetSpec.Size size = topology.spec().size();
+    for (Component component : components) {
+      for (int serviceIndex = processIndex;
+          serviceIndex < size.serviceCount();
+          serviceIndex += size.processCount()) {
+        if (component.role() != Role.PEER
+            && flow.discovery().getServiceIndex(component.role()) != serviceIndex) {
+          continue;
+        }
+        if (component instanceof Component.Endpoint endpoint) {
+          routes.put(
+              ServiceClient.formatPath(
+                  topology.getServiceName(serviceIndex), flow.namespace(), endpoint.operation()),
+              request -> handleRequest(shop, endpoint, request));
+        } else if (component instanceof Component.Subscriber subscriber) {
+          for (int threadIndex = 0; threadIndex < subscriber.threadCount(); threadIndex++) {
+            new Thread(
+                    new ConsumerLoop(shop, subscriber),
+                    flow.namespace() + "-consumer-" + threadIndex)
+                .start();
+          }
+        } else if (component instanceof Component.Job job) {
+          long delayMillis = job.delay().toMillis();
+          var unused =
+              Executors.newSingleThreadScheduledExecutor()
+                  .scheduleWithFixedDelay(
+                      () -> runJob(shop, job), delayMillis, delayMillis, TimeUnit.MILLISECONDS);
+        }
+      }
+    }
+  }
+
+  private static Http.Response handleRequest(
+      Shop shop, Component.Endpoint endpoint, Document request) {
+    if (endpoint.role() != Role.PEER) {
+      shop.traits().bookkeeping().recordRequest(shop, endpoint.operation(), request);
+    }
+    return shop.traits().responseStyle().buildResponse(endpoint.handler().handle(shop, request));
+  }
+
+  private static void runJob(Shop shop, Component.Job job) {
+    try {
+      job.task().accept(shop);
+    } catch (RuntimeException e) {
+      System.err.println("scheduled job failed: " + e);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package com.woodvale.load;
+
+import com.woodvale.plan.Flow;
+import com.woodvale.scenario.Harm;
+import com.woodvale.scenario.LoadProfile;
+import com.woodvale.scenario.Scenario;
+import com.woodvale.scenario.Trial;
+import com.woodvale.store.Redis;
+import com.woodvale.util.OpenLoop;
+import com.woodvale.util.Threads;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one flow's trials. One thread paces arrivals; trials run on the executor. */
+final class FlowDriver {
+  private static final int MAX_TRIALS_IN_FLIGHT = 512;
+  private static final int MAX_RECORDED_HARMS = 20;
+  private static final Duration MAX_EXTENSION = Duration.ofSeconds(60);
+
+  private final Flow flow;
+  private final Scenario scenario;
+  private final LoadGenerator.Share share;
+  private final Trial.Context context;
+  private final AtomicLong completedCount = new AtomicLong();
+  private final AtomicLong failedCount = new AtomicLong();
+  private final AtomicLong harmCount = new AtomicLong();
+  private final Queue<Harm> harms = new ConcurrentLinkedQueue<>();
+  private long shedCount;
+  private volatile @Nullable String firstFailure;
+
+  FlowDriver(Flow flow, LoadGenerator.Share share, Redis redis, Executor executor) {
+    this.flow = flow;
+    this.scenario = flow.variant().scenario();
+    this.share = share;
+    this.context =
+        new Trial.Context(flow.createShop(redis), share.profile(), executor, this::recordHarm);
+  }
+
+  /** Returns when the last trial has been audited. */
+  FlowAudit runTrials() {
+    SplittableRandom random =
+        new SplittableRandom(
+            share.topology().spec().seed()
+                ^ ((long) flow.namespace().hashCode() << 20)
+                ^ ((long) share.hostIndex() << 52));
+    // Ids start from the clock, so that another run on a live fleet gets fresh entities.
+    long firstId = System.currentTimeMillis() % 1_000_000_000 * 1000;
+    if (scenario.pacing() == Scenario.Pacing.HOT_ROW) {
+      runTrial(new Trial(context, firstId, true, random));
+    } else {
+      paceTrials(firstId, random);
+    }
+    return new FlowAudit(
+        flow.namespace(),
+        new FlowAudit.Counts(completedCount.get(), failedCount.get(), shedCount, harmCount.get()),
+        harms.stream().sorted(Comparator.comparingLong(Harm::epochMillis)).toList(),
+        firstFailure);
+  }
+
+  private void paceTrials(long firstId, SplittableRandom random) {
+    LoadProfile profile = share.profile();
+    int hostCount = share.topology().hosts().size();
+    boolean isExclusive = scenario.pacing() == Scenario.Pacing.EXCLUSIVE;
+    double rate =
+        scenario.pacing() == Scenario.Pacing.CHECKOUT_RATE
+            ? profile.checkoutRate() / hostCount
+            : profile.trialRate();
+    int permitCount = isExclusive ? 1 : MAX_TRIALS_IN_FLIGHT;
+    Semaphore permits = new Semaphore(permitCount);
+    long startNanos = System.nanoTime();
+    // A random phase keeps the flows' arrivals from coinciding.
+    Threads.sleepMillis((long) (random.nextDouble() * Math.min(2000, 1000 / rate)));
+    OpenLoop.generateArrivals(
+        rate,
+        index ->
+            System.nanoTime() - startNanos
+                < profile
+                    .duration()
+                    .plus(isHarmOutstanding() ? MAX_EXTENSION : Duration.ZERO)
+                    .toNanos(),
+        index -> {
+          if (!permits.tryAcquire()) {
+            shedCount += isExclusive ? 0 : 1;
+            return;
+          }
+          boolean isContended =
+              System.nanoTime() - startNanos >= profile.racesFrom().toNanos()
+                  && (index % flow.rarity() == 0 || isHarmOutstanding());
+          long id =
+              ((firstId / hostCount + index) * hostCount + share.hostIndex()) * Trial.ID_STRIDE;
+          Trial trial = new Trial(context, id, isContended, random.split());
+          context
+              .executor()
+              .execute(
+                  () -> {
+                    try {
+                      runTrial(trial);
+                    } finally {
+                      permits.release();
+                    }
+                  });
+        });
+    permits.acquireUninterruptibly(permitCount);
+  }
+
+  /** Until a bug has done harm once, all its trials are contended and its run is extended. */
+  private boolean isHarmOutstanding() {
+    return flow.variant().isBug() && !share.fixedBuild() && harmCount.get() == 0;
+  }
+
+  private void runTrial(Trial trial) {
+    try {
+      trial.runWorkload(scenario);
+      completedCount.incrementAndGet();
+    } catch (RuntimeException e) {
+      if (failedCount.getAndIncrement() == 0) {
+        firstFailure = e.toString();
+      }
+    }
+  }
+
+  private void recordHarm(Harm harm) {
+    if (harmCount.incrementAndGet() <= MAX_RECORDED_HARMS) {
+      harms.add(harm);
+    }
+  }
+}

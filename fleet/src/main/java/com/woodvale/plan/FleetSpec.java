@@ -1,0 +1,99 @@
+package com.woodvale.plan;
+
+import static com.woodvale.util.Ranges.requireInRange;
+
+import com.woodvale.platform.Traits;
+import com.woodvale.scenario.Variant;
+import com.woodvale.scenario.Variants;
+import java.util.List;
+
+/**
+ * Everything that determines a fleet. Each process derives the same topology and flows from it.
+ *
+ * @param hosts host names and ranges such as {@code node[0-99]}
+ * @param basePort the first port on each host
+ */
+public record FleetSpec(
+    int formatVersion,
+    long seed,
+    Size size,
+    Selection selection,
+    List<String> hosts,
+    int basePort) {
+  public static final int FORMAT_VERSION = 1;
+  public static final int MAX_SERVICE_COUNT = 400;
+
+  public FleetSpec {
+    requireInRange("format_version", formatVersion, FORMAT_VERSION, FORMAT_VERSION);
+    requireInRange("--base-port", basePort, 1024, 65535);
+  }
+
+  /**
+   * The fleet's dimensions.
+   *
+   * @param processCount the number of catalog entries, each of which hosts one or more services
+   * @param instanceCount the number of service JVMs in total
+   */
+  public record Size(
+      int serviceCount,
+      int processCount,
+      int instanceCount,
+      int redisShardCount,
+      int gatewayCount) {
+    public Size {
+      requireInRange("--services", serviceCount, 1, MAX_SERVICE_COUNT);
+      requireInRange("--processes", processCount, 1, serviceCount);
+      requireInRange("--instances", instanceCount, processCount, 100_000);
+      requireInRange("--redis-shards", redisShardCount, 1, 10_000);
+      requireInRange("--gateways", gatewayCount, 1, 10_000);
+    }
+
+    public int countListeners() {
+      return instanceCount + redisShardCount + gatewayCount;
+    }
+  }
+
+  /**
+   * Which variants run. With no rows and no flows, all do.
+   *
+   * @param flows scenario names or {@code scenario/variant} names
+   * @param plain whether every flow has {@link Traits#PLAIN} and every trial is contended
+   */
+  public record Selection(
+      List<Integer> rows, List<String> flows, int twinCopyCount, boolean hotRows, boolean plain) {
+    public Selection {
+      requireInRange("--twin-copies", twinCopyCount, 0, 6);
+      for (int row : rows) {
+        requireInRange(
+            "--rows", row, 0, Variants.ALL.get(Variants.ALL.size() - 1).scenario().row());
+      }
+      for (String flow : flows) {
+        if (Variants.ALL.stream().noneMatch(variant -> hasName(variant, flow))) {
+          throw new IllegalArgumentException(
+              "--flows names the unknown flow '" + flow + "'; see bin/fleet list");
+        }
+      }
+    }
+
+    /** Returns the number of flows that run {@code variant}. */
+    int countFlows(Variant variant) {
+      boolean isNamed = flows.stream().anyMatch(flow -> hasName(variant, flow));
+      return switch (variant.scenario().pacing()) {
+        case CHECKOUT_RATE -> 1;
+        case HOT_ROW -> isNamed || (hotRows && variant.isBug()) ? 1 : 0;
+        case TRIAL_RATE, EXCLUSIVE -> {
+          boolean isSelected =
+              isNamed
+                  || rows.contains(variant.scenario().row())
+                  || (rows.isEmpty() && flows.isEmpty());
+          int copyCount = variant.isBug() ? 1 : twinCopyCount;
+          yield isSelected ? copyCount : 0;
+        }
+      };
+    }
+
+    private static boolean hasName(Variant variant, String name) {
+      return variant.name().equals(name) || variant.scenario().name().equals(name);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package com.woodvale.plan;
+
+import com.woodvale.platform.Discovery;
+import com.woodvale.platform.Role;
+import com.woodvale.util.Address;
+import java.util.List;
+
+/** A flow's services, resolved through the topology. */
+record StaticDiscovery(Topology topology, int frontIndex, int backIndex, int firstPeerIndex)
+    implements Discovery {
+  @Override
+  public int getServiceIndex(Role role) {
+    return switch (role) {
+      case FRONT -> frontIndex;
+      case BACK -> backIndex;
+      case PEER -> firstPeerIndex;
+    };
+  }
+
+  @Override
+  public int getServiceCount() {
+    return topology.spec().size().serviceCount();
+  }
+
+  @Override
+  public String getServiceName(int serviceIndex) {
+    return topology.getServiceName(serviceIndex);
+  }
+
+  @Override
+  public Address selectInstance(int serviceIndex, int requestHash) {
+    List<Address> instances = topology.getInstances(topology.getProcessIndex(serviceIndex));
+    return instances.get(Math.floorMod(requestHash ^ (requestHash >>> 16), instances.size()));
+  }
+
+  @Override
+  public Address getGateway(long entityId) {
+    return topology.gateways().get(Math.floorMod(entityId, topology.gateways().size()));
+  }
+}

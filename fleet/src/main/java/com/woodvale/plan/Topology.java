@@ -1,0 +1,92 @@
+package com.woodvale.plan;
+
+import com.woodvale.util.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Where everything runs, as a pure function of the spec. Immutable.
+ *
+ * <p>Service {@code s} runs in process {@code s % processCount}. Process 0 has one instance unless
+ * it is the only process; the others share the remaining instances evenly. Instances, Redis shards
+ * and gateways take consecutive slots, and slots are assigned to hosts round-robin.
+ */
+public final class Topology {
+  private final FleetSpec spec;
+  private final FleetSpec.Size size;
+  private final List<String> hosts;
+  private final List<List<Address>> instancesByProcess = new ArrayList<>();
+  private final List<Address> redisShards;
+  private final List<Address> gateways;
+
+  public Topology(FleetSpec spec) {
+    this.spec = spec;
+    this.size = spec.size();
+    this.hosts = HostList.expandRanges(spec.hosts());
+    for (int slot = 0; slot < size.processCount(); slot++) {
+      instancesByProcess.add(new ArrayList<>(List.of(getSlotAddress(slot))));
+    }
+    for (int slot = size.processCount(); slot < size.instanceCount(); slot++) {
+      int processIndex =
+          size.processCount() == 1
+              ? 0
+              : 1 + (slot - size.processCount()) % (size.processCount() - 1);
+      instancesByProcess.get(processIndex).add(getSlotAddress(slot));
+    }
+    int firstGatewaySlot = size.instanceCount() + size.redisShardCount();
+    redisShards =
+        IntStream.range(size.instanceCount(), firstGatewaySlot)
+            .mapToObj(this::getSlotAddress)
+            .toList();
+    gateways =
+        IntStream.range(firstGatewaySlot, firstGatewaySlot + size.gatewayCount())
+            .mapToObj(this::getSlotAddress)
+            .toList();
+  }
+
+  public FleetSpec spec() {
+    return spec;
+  }
+
+  public List<String> hosts() {
+    return hosts;
+  }
+
+  public List<Address> redisShards() {
+    return redisShards;
+  }
+
+  public List<Address> gateways() {
+    return gateways;
+  }
+
+  public String getServiceName(int serviceIndex) {
+    return Names.getServiceName(serviceIndex);
+  }
+
+  /** Returns the catalog name of a process, which is that of its first service. */
+  public String getProcessName(int processIndex) {
+    return getServiceName(processIndex);
+  }
+
+  public int getProcessIndex(int serviceIndex) {
+    return serviceIndex % size.processCount();
+  }
+
+  public List<Address> getInstances(int processIndex) {
+    return Collections.unmodifiableList(instancesByProcess.get(processIndex));
+  }
+
+  /** Returns the address to bind: loopback for a local fleet, else every interface. */
+  public String getBindHost(Address address) {
+    return address.host().startsWith("127.") || address.host().equals("localhost")
+        ? address.host()
+        : "0.0.0.0";
+  }
+
+  private Address getSlotAddress(int slot) {
+    return new Address(hosts.get(slot % hosts.size()), spec.basePort() + slot / hosts.size());
+  }
+}

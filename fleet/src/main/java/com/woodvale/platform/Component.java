@@ -1,0 +1,22 @@
+package com.woodvale.platform;
+
+import com.woodvale.util.Document;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** An entry point of a flow's service code. */
+public sealed interface Component {
+  default Role role() {
+    return Role.BACK;
+  }
+
+  /** Serves {@code POST /SERVICE/NAMESPACE/OPERATION}. */
+  record Endpoint(Role role, String operation, Handler handler) implements Component {}
+
+  /** Consumes the flow's queue on {@code threadCount} threads per instance. */
+  record Subscriber(int threadCount, BiConsumer<Shop, Document> handler) implements Component {}
+
+  /** Runs on every instance, with {@code delay} between runs. */
+  record Job(Duration delay, Consumer<Shop> task) implements Component {}
+}

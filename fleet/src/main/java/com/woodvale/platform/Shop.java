@@ -1,0 +1,134 @@
+package com.woodvale.platform;
+
+import static java.util.Objects.requireNonNull;
+
+import com.woodvale.store.Key;
+import com.woodvale.store.Redis;
+import com.woodvale.store.RedisCommand;
+import com.woodvale.util.Document;
+import com.woodvale.util.Threads;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+
+/** The platform as one flow's service code sees it: keys, store, queue and clients. Thread-safe. */
+public final class Shop {
+  /** The noun of the per-entity counter of finished deliveries and background tasks. */
+  public static final String FINISHED_TASKS = "finished";
+
+  private static final long RULE_EVALUATION_MILLIS = 25;
+  private static final ExecutorService BACKGROUND_EXECUTOR = Executors.newCachedThreadPool();
+
+  private final String namespace;
+  private final Traits traits;
+  private final Redis redis;
+  private final ServiceClient services;
+  private final GatewayClient gateway;
+
+  public Shop(String namespace, Traits traits, Discovery discovery, Redis redis) {
+    this.namespace = namespace;
+    this.traits = traits;
+    this.redis = redis;
+    this.services = new ServiceClient(namespace, discovery);
+    this.gateway = new GatewayClient(namespace, discovery);
+  }
+
+  public Traits traits() {
+    return traits;
+  }
+
+  public Redis redis() {
+    return redis;
+  }
+
+  public ServiceClient services() {
+    return services;
+  }
+
+  public GatewayClient gateway() {
+    return gateway;
+  }
+
+  /** Returns a key of the request's entity. All keys of one entity are on one shard. */
+  public Key getKey(String noun, Document request) {
+    return getKey(noun, request.getId());
+  }
+
+  public Key getKey(String noun, long id) {
+    return new Key(traits.keyStyle().formatKey(namespace, noun, id), Long.hashCode(id));
+  }
+
+  /** Returns a key that belongs to no entity. All such keys of a flow are on one shard. */
+  public Key getSharedKey(String noun, String name) {
+    return new Key(traits.keyStyle().formatKey(namespace, noun, name), namespace.hashCode());
+  }
+
+  /** Returns an empty document if {@code key} is absent. */
+  public Document loadDocument(Key key) {
+    List<String> reply = redis.execute("GET", key);
+    return reply.isEmpty() ? Document.EMPTY : traits.encoding().decode(reply.get(0));
+  }
+
+  public void saveDocument(Key key, Document document) {
+    redis.execute("SET", key, traits.encoding().encode(document));
+  }
+
+  public RedisCommand buildSaveCommand(Key key, Document document) {
+    return RedisCommand.of("SET", key, traits.encoding().encode(document));
+  }
+
+  /** Applies {@code change} by compare-and-set. Returns its result; a refusal is not stored. */
+  public Document updateDocument(Key key, UnaryOperator<Document> change) {
+    var result = new AtomicReference<>(Document.EMPTY);
+    redis.runTransaction(
+        List.of(key),
+        () -> {
+          Document updated = change.apply(loadDocument(key));
+          result.set(updated);
+          return updated.isAccepted() ? List.of(buildSaveCommand(key, updated)) : List.of();
+        });
+    return requireNonNull(result.get());
+  }
+
+  public void publishMessage(Document message) {
+    traits.queueKind().publishMessage(redis, getQueueKey(), message.toString());
+  }
+
+  Key getQueueKey() {
+    return getSharedKey("queue", "events");
+  }
+
+  public void runInBackground(Document request, Runnable task) {
+    BACKGROUND_EXECUTOR.execute(
+        () -> {
+          task.run();
+          countFinishedTask(request);
+        });
+  }
+
+  public void countFinishedTask(Document request) {
+    redis.increment(getKey(FINISHED_TASKS, request));
+  }
+
+  /** Has the request checked by a chain of stateless services, like a price or fraud check. */
+  public void consultPeers(Document request) {
+    reviewRequest(request.with("peer", 0));
+  }
+
+  /** One hop of {@link #consultPeers}. The last hop evaluates the rules. */
+  public Document reviewRequest(Document request) {
+    long hopIndex = request.getLong("peer");
+    if (hopIndex < traits.hopCount()) {
+      return services.callPeer("review", request.with("peer", hopIndex + 1));
+    }
+    Threads.sleepMillis(RULE_EVALUATION_MILLIS);
+    return request.with("review", "approved");
+  }
+
+  /** Simulates work that takes one millisecond per kilobyte of the request's attachment. */
+  public void processAttachment(Document request) {
+    Threads.sleepMillis(request.getLong("attachment_kb"));
+  }
+}

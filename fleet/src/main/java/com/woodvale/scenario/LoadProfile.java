@@ -1,0 +1,20 @@
+package com.woodvale.scenario;
+
+import java.time.Duration;
+
+/**
+ * The traffic of one run. Rates are per second.
+ *
+ * @param trialRate the rate of each flow
+ * @param checkoutRate the rate of the whole fleet
+ * @param hotRate the rate of accesses to each hot row
+ * @param racesFrom the time before which no trial is contended
+ * @param jobLatency the time between a scheduled job's read and its write
+ */
+public record LoadProfile(
+    Duration duration,
+    double trialRate,
+    double checkoutRate,
+    double hotRate,
+    Duration racesFrom,
+    Duration jobLatency) {}

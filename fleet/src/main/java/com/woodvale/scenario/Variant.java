@@ -1,0 +1,32 @@
+package com.woodvale.scenario;
+
+import com.woodvale.platform.Component;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One implementation of a scenario: a bug or a correct twin.
+ *
+ * @param fixName for a bug, the twin whose components replace it in the fixed build; else null
+ */
+public record Variant(
+    Scenario scenario,
+    String name,
+    @Nullable String fixName,
+    List<Component> components,
+    Placement placement) {
+  /** The instance count that the variant needs for its BACK service. */
+  public enum Placement {
+    ANY,
+    SINGLE_INSTANCE,
+    MULTIPLE_INSTANCES
+  }
+
+  public boolean isBug() {
+    return fixName != null;
+  }
+
+  Variant withPlacement(Placement required) {
+    return new Variant(scenario, name, fixName, components, required);
+  }
+}

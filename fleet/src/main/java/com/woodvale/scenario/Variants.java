@@ -1,0 +1,35 @@
+package com.woodvale.scenario;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every bug and twin. */
+public final class Variants {
+  public static final List<Variant> ALL =
+      Stream.of(
+              TrafficScenarios.defineVariants(),
+              LostUpdateScenarios.defineVariants(),
+              CartScenarios.defineVariants(),
+              PaymentScenarios.defineVariants(),
+              LimitScenarios.defineVariants(),
+              LockScenarios.defineVariants(),
+              CopyScenarios.defineVariants(),
+              MessageScenarios.defineVariants(),
+              BranchScenarios.defineVariants())
+          .flatMap(List::stream)
+          .sorted(Comparator.comparingInt(variant -> variant.scenario().row()))
+          .toList();
+
+  private Variants() {}
+
+  /** Returns the twin that replaces {@code variant} in the fixed build, or a twin itself. */
+  public static Variant findFix(Variant variant) {
+    return variant.isBug()
+        ? ALL.stream()
+            .filter(twin -> twin.name().equals(variant.fixName()))
+            .findFirst()
+            .orElseThrow()
+        : variant;
+  }
+}

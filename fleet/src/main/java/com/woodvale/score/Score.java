@@ -1,0 +1,120 @@
+package com.woodvale.score;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Findings compared with the audit. The annotated methods are the summary fields of the JSON
+ * output.
+ *
+ * @param unattributedFindings findings whose keys belong to no flow
+ */
+public record Score(
+    List<FlowScore> flows,
+    List<Finding> unattributedFindings,
+    long queuedReplays,
+    long gatewayCallsFromReplay) {
+  /** The bugs of one row. */
+  public record Recall(long planted, long found) {}
+
+  @JsonProperty
+  public long planted() {
+    return streamBugs().count();
+  }
+
+  @JsonProperty
+  public long found() {
+    return streamBugs().filter(FlowScore::hasTrueReport).count();
+  }
+
+  @JsonProperty
+  public long safe() {
+    return flows.stream()
+        .filter(flow -> !flow.audit().bug() && flow.audit().counts().completed() > 0)
+        .count();
+  }
+
+  @JsonProperty
+  public long falseReports() {
+    return flows.stream().mapToLong(flow -> flow.falseReports().size()).sum()
+        + unattributedFindings.stream().filter(Finding::isReport).count();
+  }
+
+  /** Returns the longest time from a bug's first harm to its first report. */
+  @JsonProperty
+  public double maxReportSeconds() {
+    return streamBugs()
+        .map(FlowScore::reportSeconds)
+        .filter(Objects::nonNull)
+        .mapToDouble(Double::doubleValue)
+        .max()
+        .orElse(0);
+  }
+
+  @JsonProperty
+  public double reportsPerBug() {
+    return streamBugs()
+        .filter(FlowScore::hasTrueReport)
+        .mapToInt(flow -> flow.trueReports().size())
+        .average()
+        .orElse(0);
+  }
+
+  @JsonProperty
+  public double inconclusiveShare() {
+    return Stream.concat(
+            flows.stream().flatMap(FlowScore::streamFindings), unattributedFindings.stream())
+        .mapToInt(finding -> finding.state().equals("inconclusive") ? 1 : 0)
+        .average()
+        .orElse(0);
+  }
+
+  @JsonProperty
+  public Map<Integer, Recall> recallByRow() {
+    Map<Integer, Recall> recalls = new TreeMap<>();
+    streamBugs()
+        .forEach(
+            flow ->
+                recalls.merge(
+                    flow.audit().row(),
+                    new Recall(1, flow.hasTrueReport() ? 1 : 0),
+                    (left, right) ->
+                        new Recall(
+                            left.planted() + right.planted(), left.found() + right.found())));
+    return recalls;
+  }
+
+  /** Returns every reason for which the run fails. */
+  @JsonProperty
+  public List<String> errors() {
+    List<String> errors = new ArrayList<>();
+    flows.forEach(flow -> errors.addAll(flow.listErrors()));
+    unattributedFindings.stream()
+        .filter(Finding::isReport)
+        .forEach(
+            report ->
+                errors.add(
+                    "report "
+                        + report.id()
+                        + " belongs to no flow: "
+                        + report.resources()
+                        + " "
+                        + report.summary()));
+    if (queuedReplays > 0) {
+      errors.add(queuedReplays + " replays were still queued at the timeout");
+    }
+    if (gatewayCallsFromReplay > 0) {
+      errors.add("the gateway got " + gatewayCallsFromReplay + " calls from replay");
+    }
+    return errors;
+  }
+
+  private Stream<FlowScore> streamBugs() {
+    return flows.stream().filter(flow -> flow.audit().bug());
+  }
+}

@@ -1,0 +1,16 @@
+package com.woodvale.store;
+
+import com.woodvale.util.Address;
+
+/** The Redis client API that a flow uses. */
+public enum ClientLibrary {
+  JEDIS,
+  LETTUCE_SYNC,
+  LETTUCE_ASYNC;
+
+  RedisConnection connect(Address address) {
+    return this == JEDIS
+        ? new JedisConnection(address)
+        : new LettuceConnection(address, this == LETTUCE_ASYNC);
+  }
+}

@@ -1,0 +1,96 @@
+package com.woodvale.util;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+
+/** JSON over HTTP/1.1 with the JDK's client and server. The process shares one connection pool. */
+public final class Http {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(90);
+  private static final int BACKLOG = 4096;
+  // A direct executor parses responses on the selector thread, which saves two hand-offs per call.
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
+
+  /** A status code and a JSON body. */
+  public record Response(int status, Document body) {}
+
+  /** Computes the response to one request. It may block. */
+  public interface Responder {
+    Response respond(HttpExchange exchange, Document body);
+  }
+
+  private Http() {}
+
+  public static HttpRequest.Builder buildPost(URI uri, Document body) {
+    return HttpRequest.newBuilder(uri)
+        .timeout(DEFAULT_TIMEOUT)
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+  }
+
+  /** Sends {@code request}, and throws unless the status is 200 or 409. */
+  public static Response send(HttpRequest.Builder request) {
+    try {
+      return parseResponse(CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw Threads.wrapInterrupt(e);
+    }
+  }
+
+  public static CompletableFuture<Response> sendAsync(HttpRequest.Builder request) {
+    return CLIENT
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .thenApply(Http::parseResponse);
+  }
+
+  private static Response parseResponse(HttpResponse<String> response) {
+    if (response.statusCode() != 200 && response.statusCode() != 409) {
+      throw new IllegalStateException(
+          response.uri() + " returned status " + response.statusCode() + ": " + response.body());
+    }
+    return new Response(response.statusCode(), Document.parse(response.body()));
+  }
+
+  /** Starts a server with one thread per concurrent request. */
+  public static void startServer(InetSocketAddress address, Responder responder)
+      throws IOException {
+    HttpServer server = HttpServer.create(address, BACKLOG);
+    server.setExecutor(Executors.newCachedThreadPool());
+    server.createContext("/", exchange -> handleExchange(exchange, responder));
+    server.start();
+  }
+
+  private static void handleExchange(HttpExchange exchange, Responder responder)
+      throws IOException {
+    try (exchange) {
+      Response response;
+      try {
+        response =
+            responder.respond(
+                exchange,
+                Document.parse(new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+      } catch (RuntimeException e) {
+        System.err.println(exchange.getRequestURI() + " failed: " + e);
+        response = new Response(500, Document.refuse(e.toString()));
+      }
+      byte[] body = response.body().toString().getBytes(UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      exchange.sendResponseHeaders(response.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

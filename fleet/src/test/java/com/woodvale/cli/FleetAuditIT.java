@@ -1,0 +1,99 @@
+package com.woodvale.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.woodvale.scenario.Variant;
+import com.woodvale.scenario.Variants;
+import com.woodvale.score.AuditedFlow;
+import com.woodvale.util.Json;
+import com.woodvale.util.Threads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bin/fleet audit}: real processes and Redis, with no agent. */
+class FleetAuditIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(6);
+  @TempDir Path directory;
+  private Process process;
+
+  @AfterEach
+  void stopFleet() throws InterruptedException {
+    process.destroy();
+    waitForExit();
+  }
+
+  @Test
+  void everyBugDoesHarmAndNoTwinDoes() throws Exception {
+    List<AuditedFlow> flows = runAudit();
+    assertThat(flows)
+        .filteredOn(flow -> flow.counts().harms() > 0)
+        .extracting(AuditedFlow::flow)
+        .containsExactlyElementsOf(
+            Variants.ALL.stream().filter(Variant::isBug).map(Variant::name).toList());
+  }
+
+  @Test
+  void fixedBuildDoesNoHarm() throws Exception {
+    assertThat(runAudit("--fixed", "--twin-copies=0", "--plain"))
+        .isNotEmpty()
+        .allMatch(flow -> flow.counts().harms() == 0);
+  }
+
+  @Test
+  void terminationLeavesNoProcess() throws Exception {
+    startAudit(List.of("--seconds=600", "--demo"));
+    Threads.waitUntil(
+        "the last service has started",
+        TIMEOUT,
+        () -> {
+          String[] logFiles = directory.resolve("data/logs").toFile().list();
+          return logFiles != null && logFiles.length == 5 && process.children().count() == 5;
+        });
+    List<ProcessHandle> children = process.children().toList();
+    process.destroy();
+    waitForExit();
+    assertThat(children).hasSize(5).noneMatch(ProcessHandle::isAlive);
+  }
+
+  private List<AuditedFlow> runAudit(String... extraOptions) throws Exception {
+    List<String> options =
+        new ArrayList<>(
+            List.of("--seconds=4", "--processes=2", "--hot-rows", "--hot-rate=50", "--json"));
+    options.addAll(List.of(extraOptions));
+    startAudit(options);
+    waitForExit();
+    AuditCommand.Result result =
+        Json.readFile(directory.resolve("output.json"), AuditCommand.Result.class);
+    assertThat(result.errors()).isEmpty();
+    assertThat(process.exitValue()).isZero();
+    assertThat(result.flows()).allMatch(flow -> flow.counts().completed() > 0);
+    return result.flows();
+  }
+
+  private void startAudit(List<String> options) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("raceproof.root") + "/bin/fleet",
+                "audit",
+                "--data-dir=" + directory.resolve("data")));
+    command.addAll(options);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectOutput(directory.resolve("output.json").toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().put("RACEPROOF_SKIP_BUILD", "1");
+    process = builder.start();
+  }
+
+  private void waitForExit() throws InterruptedException {
+    assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+}

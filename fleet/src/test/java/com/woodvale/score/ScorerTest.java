@@ -1,0 +1,103 @@
+package com.woodvale.score;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.woodvale.load.FlowAudit;
+import com.woodvale.platform.KeyStyle;
+import com.woodvale.platform.Traits;
+import com.woodvale.scenario.Harm;
+import com.woodvale.util.Json;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ScorerTest {
+  private static final Harm HARM =
+      new Harm(Instant.parse("2027-01-01T00:00:00Z").toEpochMilli(), 7, "stock is -1, expected 0");
+  private static final AuditedFlow BUG = buildFlow("oakford", true, HARM);
+  private static final AuditedFlow TWIN = buildFlow("elmhill", false, null);
+  private static final Finding TRUE_REPORT = buildFinding("confirmed", "oakford:stock:7");
+
+  @ParameterizedTest
+  @EnumSource
+  void attributesReportInEveryKeyStyle(KeyStyle style) {
+    Score score =
+        scoreFindings(
+            buildFinding("confirmed", style.formatKey("oakford", "stock", 7)),
+            buildFinding("inconclusive", "elmhill:stock:7"));
+    assertThat(score.errors()).isEmpty();
+    assertThat(Json.format(score))
+        .contains(
+            "\"planted\":1",
+            "\"found\":1",
+            "\"safe\":1",
+            "\"false_reports\":0",
+            "\"max_report_seconds\":12.5",
+            "\"inconclusive_share\":0.5");
+  }
+
+  @Test
+  void reportsOnTwinsBookkeepingAndUnknownKeysAreFalse() {
+    Score score =
+        scoreFindings(
+            TRUE_REPORT,
+            buildFinding("confirmed", "elmhill:stock:7"),
+            buildFinding("confirmed", "oakford:requests:reserve"),
+            buildFinding("confirmed", "other:7"));
+    assertThat(score.falseReports()).isEqualTo(3);
+    assertThat(score.errors()).hasSize(3);
+  }
+
+  @Test
+  void missListsRelatedFindings() {
+    Score score = scoreFindings(buildFinding("refuted", "oakford:stock:7"));
+    assertThat(score.recallByRow()).containsExactly(Map.entry(4, new Score.Recall(1, 0)));
+    assertThat(score.errors())
+        .singleElement()
+        .asString()
+        .contains("missed", "refuted oakford:stock:7: test reason");
+  }
+
+  @Test
+  void harmlessBugAndHarmfulTwinAreErrors() {
+    Score score =
+        new Scorer(List.of(buildFlow("oakford", true, null), buildFlow("elmhill", false, HARM)))
+            .scoreFindings(List.of(TRUE_REPORT), 0, 0);
+    assertThat(score.errors())
+        .satisfiesExactly(
+            error -> assertThat(error).contains("did no harm"),
+            error -> assertThat(error).contains("a correct flow did harm"));
+  }
+
+  @Test
+  void queuedReplaysAndReplayedGatewayCallsAreErrors() {
+    assertThat(new Scorer(List.of(BUG)).scoreFindings(List.of(TRUE_REPORT), 2, 3).errors())
+        .containsExactly(
+            "2 replays were still queued at the timeout", "the gateway got 3 calls from replay");
+  }
+
+  private static Score scoreFindings(Finding... findings) {
+    return new Scorer(List.of(BUG, TWIN)).scoreFindings(List.of(findings), 0, 0);
+  }
+
+  private static Finding buildFinding(String state, String key) {
+    return new Finding(
+        "f1", state, "test reason", "test summary", List.of(key), "2027-01-01T00:00:12.5Z");
+  }
+
+  private static AuditedFlow buildFlow(String namespace, boolean isBug, @Nullable Harm harm) {
+    return new AuditedFlow(
+        "last-unit/test",
+        4,
+        namespace,
+        isBug,
+        Traits.PLAIN,
+        new FlowAudit.Counts(5, 0, 0, harm == null ? 0 : 1),
+        harm,
+        null);
+  }
+}
