@@ -1,0 +1,132 @@
+package io.raceproof.controller.raft;
+
+import io.raceproof.protocol.json.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * One member of the controllers' Raft group, safe to restart on a stale or empty disk.
+ *
+ * <p>Thread-safe. A supervisor thread drives recovery, takes snapshots, and reopens the replica
+ * after a storage failure.
+ */
+public final class RaftNode implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final RaftSettings settings;
+  private final PeerTransport transport;
+  private final ReplicatedState state;
+  private final PeriodicTask supervisor;
+  private volatile Replica replica;
+  private long openedAtNanos = System.nanoTime();
+
+  public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state) throws IOException {
+    this.settings = settings;
+    this.transport = transport;
+    this.state = state;
+    replica = new Replica(settings, transport, state);
+    supervisor = PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
+  }
+
+  public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
+    return requireReplica().handleRequest(method, request);
+  }
+
+  /** Returns once a majority has stored {@code command} and this node has applied it. */
+  public void submitCommand(byte[] command) throws IOException {
+    if (command.length > RaftSettings.MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("command size " + command.length + " exceeds " + RaftSettings.MAX_COMMAND_BYTES + " bytes");
+    }
+    replica.submitCommand(command);
+  }
+
+  /** Returns once this node, as leader, has applied every command committed before the call. */
+  public void awaitReadIndex() throws IOException {
+    replica.awaitReadIndex();
+  }
+
+  /** Returns the term in which this node leads, without confirming that with a majority. */
+  public long requireLeaderTerm() throws NoLeaderException {
+    return replica.requireLeaderTerm();
+  }
+
+  public VoterStatus getStatus() throws IOException {
+    return requireReplica().getStatus();
+  }
+
+  /** Changes the group's members. A new voter must be running; it catches up before it votes. */
+  public void setVoters(List<Voter> voters) throws IOException {
+    replica.setVoters(voters);
+  }
+
+  /** Recovers from the reachable voters alone, losing entries that only the others hold. */
+  public void overrideRecovery() {
+    LOG.warn("An operator overrode the recovery quorum of {}", settings.nodeId());
+    replica.getGate().overrideQuorum();
+  }
+
+  private Replica requireReplica() throws IOException {
+    Replica current = replica;
+    if (current.hasFailed()) {
+      throw new IOException("the Raft replica of " + settings.nodeId() + " has stopped; see its log");
+    }
+    return current;
+  }
+
+  private void superviseReplica() throws IOException {
+    if (replica.hasFailed()) {
+      reopenReplica();
+    } else if (!replica.getGate().isRecovered()) {
+      List<VoterStatus> peers = fetchPeerStatuses();
+      replica.getGate().updateFloor(replica.getStatus(), peers);
+      if (replica.getGate().isRecovered()) {
+        LOG.info("{} recovered at {}", settings.nodeId(), replica.getStatus().lastEntry());
+      }
+    } else if (replica.isSnapshotDue()) {
+      replica.takeSnapshot();
+    }
+  }
+
+  private void reopenReplica() throws IOException {
+    if (System.nanoTime() - openedAtNanos >= REOPEN_INTERVAL_NANOS) {
+      LOG.warn("The Raft replica of {} has stopped; reopening it", settings.nodeId());
+      openedAtNanos = System.nanoTime();
+      replica.close();
+      replica = new Replica(settings, transport, state);
+    }
+  }
+
+  private List<VoterStatus> fetchPeerStatuses() {
+    List<VoterStatus> statuses = new ArrayList<>();
+    Map<String, String> addresses = new HashMap<>(replica.getRpc().getAddresses());
+    addresses.remove(settings.nodeId());
+    addresses.forEach((id, address) -> {
+      try {
+        byte[] reply = transport.sendRequest(address, PeerMethod.GET_VOTER_STATUS, new byte[0], STATUS_TIMEOUT);
+        VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
+        if (status.id().equals(id)) {
+          statuses.add(status);
+          status.voters().forEach(replica.getRpc()::addVoter);
+        }
+      } catch (IOException e) {
+        LOG.debug("Voter {} did not report its status", id, e);
+      }
+    });
+    return statuses;
+  }
+
+  @Override
+  public void close() throws IOException {
+    supervisor.close();
+    replica.close();
+  }
+}

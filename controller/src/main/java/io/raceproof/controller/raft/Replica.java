@@ -1,0 +1,164 @@
+package io.raceproof.controller.raft;
+
+import io.raceproof.protocol.json.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ProtoUtils;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * One run of a Ratis server, from opening its storage to closing it. Each run has a new {@link
+ * RecoveryGate}. Thread-safe.
+ */
+final class Replica implements Closeable {
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("raceproof".getBytes(UTF_8)));
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong callIds = new AtomicLong();
+  private final RecoveryGate gate;
+  private final TransportRpc rpc;
+  private final StateMachineAdapter stateMachine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state) throws IOException {
+    gate = new RecoveryGate(settings.nodeId());
+    rpc = new TransportRpc(settings.voters(), transport, gate);
+    stateMachine = new StateMachineAdapter(state);
+    server = RaftServer.newBuilder()
+        .setServerId(RaftPeerId.valueOf(settings.nodeId()))
+        .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(settings.voters())))
+        .setProperties(settings.toRaftProperties())
+        .setParameters(TransportRpcType.createParameters(rpc))
+        .setStateMachine(stateMachine)
+        .setOption(RaftStorage.StartupOption.RECOVER)
+        .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP_ID);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException("cannot open the controller state in " + settings.directory() + ": " + e.getMessage()
+          + ". If the other controllers are intact, move that directory away and restart this node", e);
+    }
+  }
+
+  RecoveryGate getGate() {
+    return gate;
+  }
+
+  TransportRpc getRpc() {
+    return rpc;
+  }
+
+  byte[] handleRequest(PeerMethod method, byte[] request) throws IOException {
+    return method == PeerMethod.GET_VOTER_STATUS ? Json.encodeValue(getStatus()) : rpc.handleRequest(server, method, request);
+  }
+
+  boolean hasFailed() {
+    return stateMachine.hasFailed() || !division.getInfo().isAlive();
+  }
+
+  VoterStatus getStatus() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (last == null) {
+      last = stateMachine.getLastAppliedTermIndex();
+    }
+    List<Voter> voters = new ArrayList<>();
+    for (RaftPeer peer : division.getRaftConf().getAllPeers()) {
+      String id = peer.getId().toString();
+      voters.add(new Voter(id, rpc.getAddresses().getOrDefault(id, peer.getAddress())));
+    }
+    voters.sort(Comparator.comparing(Voter::id));
+    DivisionInfo info = division.getInfo();
+    return new VoterStatus(server.getId().toString(), gate.isRecovered(), info.isLeader(), info.getCurrentTerm(),
+        LogPosition.of(last.getTerm(), last.getIndex()), voters);
+  }
+
+  long requireLeaderTerm() throws NoLeaderException {
+    long term = division.getInfo().getCurrentTerm();
+    if (!division.getInfo().isLeaderReady()) {
+      throw new NoLeaderException(server.getId()
+          + (gate.isRecovered() ? " is not the leader" : " has restarted and is waiting to compare logs with the other controllers"));
+    }
+    return term;
+  }
+
+  void submitCommand(byte[] command) throws IOException {
+    submitRequest(RaftClientRequest.writeRequestType(), Message.valueOf(ProtoUtils.toByteString(command)));
+  }
+
+  void awaitReadIndex() throws IOException {
+    submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY);
+  }
+
+  void setVoters(List<Voter> voters) throws IOException {
+    awaitReply(server.setConfigurationAsync(new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), toRaftPeers(voters))), ADMIN_TIMEOUT);
+  }
+
+  boolean isSnapshotDue() {
+    return stateMachine.isSnapshotDue();
+  }
+
+  void takeSnapshot() throws IOException {
+    awaitReply(server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), ADMIN_TIMEOUT.toMillis())), ADMIN_TIMEOUT);
+  }
+
+  private void submitRequest(RaftClientRequest.Type type, Message message) throws IOException {
+    requireLeaderTerm();
+    RaftClientRequest request = RaftClientRequest.newBuilder().setClientId(clientId).setServerId(server.getId())
+        .setGroupId(GROUP_ID).setCallId(callIds.incrementAndGet()).setType(type).setMessage(message).build();
+    awaitReply(server.submitClientRequestAsync(request), REQUEST_TIMEOUT);
+  }
+
+  private void awaitReply(CompletableFuture<RaftClientReply> future, Duration timeout) throws IOException {
+    try {
+      RaftClientReply reply = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      if (!reply.isSuccess()) {
+        throw new NoLeaderException(server.getId() + " failed a Raft request: " + reply.getException());
+      }
+    } catch (ExecutionException e) {
+      throw new NoLeaderException(server.getId() + " failed a Raft request: " + e.getCause());
+    } catch (TimeoutException e) {
+      throw new NoLeaderException(server.getId() + " reached no majority within " + timeout.toSeconds() + " s");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during a Raft request");
+    }
+  }
+
+  private static List<RaftPeer> toRaftPeers(List<Voter> voters) {
+    return voters.stream().map(Voter::toRaftPeer).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,18 @@
+package io.raceproof.controller.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+/** The deterministic state that a {@link RaftNode} replicates. One thread at a time calls it. */
+public interface ReplicatedState {
+  /** Applies one committed command. An exception stops this replica. */
+  void applyCommand(byte[] command) throws IOException;
+
+  void writeSnapshot(OutputStream output) throws IOException;
+
+  /** Replaces the state with the content of a snapshot. */
+  void readSnapshot(InputStream input) throws IOException;
+
+  /** Returns to the state before the first command. */
+  void resetState() throws IOException;
+}

@@ -1,0 +1,143 @@
+package io.raceproof.controller.raft;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+/**
+ * Presents a {@link ReplicatedState} to Ratis and stores its snapshots, each in one file with an
+ * MD5 digest beside it. Ratis's updater thread applies entries; the getters are thread-safe.
+ */
+final class StateMachineAdapter extends BaseStateMachine {
+  private static final long MIN_LOG_BYTES_PER_SNAPSHOT = 32L << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 2048;
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final ReplicatedState state;
+  private final AtomicLong logBytesSinceSnapshot = new AtomicLong();
+  private volatile long snapshotBytes;
+  private volatile boolean failed;
+
+  StateMachineAdapter(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Whether the log has outgrown the last snapshot, which keeps write amplification below two. */
+  boolean isSnapshotDue() {
+    return logBytesSinceSnapshot.get() > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes);
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+  }
+
+  private void loadSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot == null) {
+      state.resetState();
+      return;
+    }
+    Path file = snapshot.getFile().getPath();
+    if (snapshot.hasMd5()) {
+      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+    }
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      state.readSnapshot(input);
+    }
+    snapshotBytes = Files.size(file);
+    logBytesSinceSnapshot.set(0);
+    setLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    AtomicFileOutputStream output = new AtomicFileOutputStream(file);
+    try {
+      OutputStream buffered = new BufferedOutputStream(output, 1 << 16);
+      state.writeSnapshot(buffered);
+      buffered.flush();
+    } catch (IOException | RuntimeException e) {
+      output.abort();
+      throw e;
+    }
+    output.close();
+    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+    snapshotBytes = file.length();
+    logBytesSinceSnapshot.set(0);
+    return last.getIndex();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    try {
+      state.applyCommand(command);
+    } catch (IOException e) {
+      // A failed future would let this replica skip the entry; an exception stops it.
+      throw new UncheckedIOException("cannot apply log entry " + entry.getIndex(), e);
+    }
+    logBytesSinceSnapshot.addAndGet((long) command.length + ENTRY_OVERHEAD_BYTES);
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    failed = true;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+}

@@ -1,0 +1,25 @@
+package io.raceproof.controller.raft;
+
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import picocli.CommandLine.Parameters;
+/** Plugs {@link TransportRpc} into Ratis, which instantiates this class by name. */
+public final class TransportRpcType implements RpcType {
+  private static final String PARAMETER_NAME = "raceproof.rpc";
+
+  static Parameters createParameters(TransportRpc rpc) {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER_NAME, rpc, TransportRpc.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return TransportRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return parameters.getNonNull(PARAMETER_NAME, TransportRpc.class);
+  }
+}
