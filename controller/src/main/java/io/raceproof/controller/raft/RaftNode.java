@@ -1,5 +1,6 @@
 package io.raceproof.controller.raft;
 
+import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.json.Json;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,15 +10,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * One member of the controllers' Raft group, safe to restart on a stale or empty disk.
  *
  * <p>Thread-safe. A supervisor thread drives recovery, takes snapshots, and reopens the replica
  * after a storage failure.
  */
-public final class RaftNode implements Closeable {
+public final class RaftNode implements Consensus, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -29,27 +32,43 @@ public final class RaftNode implements Closeable {
   private volatile Replica replica;
   private long openedAtNanos = System.nanoTime();
 
-  public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state) throws IOException {
+  public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state)
+      throws IOException {
     this.settings = settings;
     this.transport = transport;
     this.state = state;
     replica = new Replica(settings, transport, state);
-    supervisor = PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
+    supervisor =
+        PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
   }
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
     return requireReplica().handleRequest(method, request);
   }
 
-  /** Returns once a majority has stored {@code command} and this node has applied it. */
+  @Override
+  public String getNodeId() {
+    return settings.nodeId();
+  }
+
+  public boolean isLeader() {
+    return replica.isLeader();
+  }
+
+  @Override
   public void submitCommand(byte[] command) throws IOException {
     if (command.length > RaftSettings.MAX_COMMAND_BYTES) {
-      throw new IllegalArgumentException("command size " + command.length + " exceeds " + RaftSettings.MAX_COMMAND_BYTES + " bytes");
+      throw new IllegalArgumentException(
+          "command size "
+              + command.length
+              + " exceeds "
+              + RaftSettings.MAX_COMMAND_BYTES
+              + " bytes");
     }
     replica.submitCommand(command);
   }
 
-  /** Returns once this node, as leader, has applied every command committed before the call. */
+  @Override
   public void awaitReadIndex() throws IOException {
     replica.awaitReadIndex();
   }
@@ -64,8 +83,15 @@ public final class RaftNode implements Closeable {
   }
 
   /** Changes the group's members. A new voter must be running; it catches up before it votes. */
-  public void setVoters(List<Voter> voters) throws IOException {
-    replica.setVoters(voters);
+  public synchronized void changeVoters(UnaryOperator<List<Voter>> change) throws IOException {
+    List<Voter> current = getStatus().voters();
+    List<Voter> changed = change.apply(current);
+    if (changed.isEmpty()) {
+      throw new IllegalArgumentException("the last controller cannot be removed");
+    }
+    if (!changed.equals(current)) {
+      replica.setVoters(changed);
+    }
   }
 
   /** Recovers from the reachable voters alone, losing entries that only the others hold. */
@@ -77,7 +103,8 @@ public final class RaftNode implements Closeable {
   private Replica requireReplica() throws IOException {
     Replica current = replica;
     if (current.hasFailed()) {
-      throw new IOException("the Raft replica of " + settings.nodeId() + " has stopped; see its log");
+      throw new IOException(
+          "the Raft replica of " + settings.nodeId() + " has stopped; see its log");
     }
     return current;
   }
@@ -109,18 +136,21 @@ public final class RaftNode implements Closeable {
     List<VoterStatus> statuses = new ArrayList<>();
     Map<String, String> addresses = new HashMap<>(replica.getRpc().getAddresses());
     addresses.remove(settings.nodeId());
-    addresses.forEach((id, address) -> {
-      try {
-        byte[] reply = transport.sendRequest(address, PeerMethod.GET_VOTER_STATUS, new byte[0], STATUS_TIMEOUT);
-        VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
-        if (status.id().equals(id)) {
-          statuses.add(status);
-          status.voters().forEach(replica.getRpc()::addVoter);
-        }
-      } catch (IOException e) {
-        LOG.debug("Voter {} did not report its status", id, e);
-      }
-    });
+    addresses.forEach(
+        (id, address) -> {
+          try {
+            byte[] reply =
+                transport.sendRequest(
+                    address, PeerMethod.GET_VOTER_STATUS, new byte[0], STATUS_TIMEOUT);
+            VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
+            if (status.id().equals(id)) {
+              statuses.add(status);
+              status.voters().forEach(replica.getRpc()::addVoter);
+            }
+          } catch (IOException e) {
+            LOG.debug("Voter {} did not report its status", id, e);
+          }
+        });
     return statuses;
   }
 

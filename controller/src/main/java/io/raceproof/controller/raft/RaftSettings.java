@@ -9,6 +9,7 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+
 /**
  * The settings of one {@link RaftNode}.
  *
@@ -16,7 +17,8 @@ import org.apache.ratis.util.TimeDuration;
  *     listed waits until the leader adds it
  * @param electionTimeout the minimum; the maximum is twice as long
  */
-public record RaftSettings(String nodeId, List<Voter> voters, Path directory, Duration electionTimeout) {
+public record RaftSettings(
+    String nodeId, List<Voter> voters, Path directory, Duration electionTimeout) {
   /** The size limit of one encoded command. */
   public static final int MAX_COMMAND_BYTES = 6 << 20;
 
@@ -36,10 +38,13 @@ public record RaftSettings(String nodeId, List<Voter> voters, Path directory, Du
     // A former leader may hold the only complete log, so it must be able to stand again at once.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, timeout);
     // By default, Ratis shuts down for good after a process pause of 60 s.
-    properties.setTimeDuration(RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    properties.setTimeDuration(
+        RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
 
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + (1L << 20)));
-    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + (1L << 20)));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("4MB"));
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
@@ -47,7 +52,8 @@ public record RaftSettings(String nodeId, List<Voter> voters, Path directory, Du
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     if (voters.size() > 1) {
       // A log that ends at a corrupt entry is a stale disk, which RecoveryGate makes safe.
-      RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+      RaftServerConfigKeys.Log.setCorruptionPolicy(
+          properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     }
     RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a restarted voter from acting on a disk that may be stale or empty.
  *
- * <p>The voter takes no part in Raft until it has learned a floor from its peers: a term at least as
- * high as any in which it voted, and a log position that covers every entry that it helped to
+ * <p>The voter takes no part in Raft until it has learned a floor from its peers: a term at least
+ * as high as any in which it voted, and a log position that covers every entry that it helped to
  * commit. It then follows no leader below that term, and supports no candidate, itself included,
  * whose log is behind that position. See journal/controller-recovery.md.
  *
@@ -50,8 +51,10 @@ final class RecoveryGate {
    * majority and include the latest leader, which alone knows the acknowledgements still in flight.
    */
   private boolean hasRecoveryQuorum(List<Voter> voters, List<VoterStatus> peers, long maxTerm) {
-    Set<String> otherIds = voters.stream().map(Voter::id).filter(id -> !id.equals(nodeId)).collect(Collectors.toSet());
-    List<VoterStatus> responders = peers.stream().filter(peer -> otherIds.contains(peer.id())).toList();
+    Set<String> otherIds =
+        voters.stream().map(Voter::id).filter(id -> !id.equals(nodeId)).collect(Collectors.toSet());
+    List<VoterStatus> responders =
+        peers.stream().filter(peer -> otherIds.contains(peer.id())).toList();
     if (responders.size() == otherIds.size()) {
       return true;
     }
@@ -88,7 +91,8 @@ final class RecoveryGate {
 
   private LogPosition requireLogFloor() throws IOException {
     if (logFloor == null) {
-      throw new IOException(nodeId + " has restarted and is waiting to compare logs with its peers");
+      throw new IOException(
+          nodeId + " has restarted and is waiting to compare logs with its peers");
     }
     return logFloor;
   }

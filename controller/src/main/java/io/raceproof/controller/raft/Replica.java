@@ -1,5 +1,7 @@
 package io.raceproof.controller.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.raceproof.protocol.json.Json;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,13 +31,14 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ProtoUtils;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * One run of a Ratis server, from opening its storage to closing it. Each run has a new {@link
  * RecoveryGate}. Thread-safe.
  */
 final class Replica implements Closeable {
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("raceproof".getBytes(UTF_8)));
+  private static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("raceproof".getBytes(UTF_8)));
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
 
@@ -47,25 +50,32 @@ final class Replica implements Closeable {
   private final RaftServer server;
   private final RaftServer.Division division;
 
-  Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state) throws IOException {
+  Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
+      throws IOException {
     gate = new RecoveryGate(settings.nodeId());
     rpc = new TransportRpc(settings.voters(), transport, gate);
     stateMachine = new StateMachineAdapter(state);
-    server = RaftServer.newBuilder()
-        .setServerId(RaftPeerId.valueOf(settings.nodeId()))
-        .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(settings.voters())))
-        .setProperties(settings.toRaftProperties())
-        .setParameters(TransportRpcType.createParameters(rpc))
-        .setStateMachine(stateMachine)
-        .setOption(RaftStorage.StartupOption.RECOVER)
-        .build();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.nodeId()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(settings.voters())))
+            .setProperties(settings.toRaftProperties())
+            .setParameters(TransportRpcType.createParameters(rpc))
+            .setStateMachine(stateMachine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
     } catch (IOException | RuntimeException e) {
       server.close();
-      throw new IOException("cannot open the controller state in " + settings.directory() + ": " + e.getMessage()
-          + ". If the other controllers are intact, move that directory away and restart this node", e);
+      throw new IOException(
+          "cannot open the controller state in "
+              + settings.directory()
+              + ": "
+              + e.getMessage()
+              + ". If the other controllers are intact, move that directory away and restart this node",
+          e);
     }
   }
 
@@ -78,7 +88,9 @@ final class Replica implements Closeable {
   }
 
   byte[] handleRequest(PeerMethod method, byte[] request) throws IOException {
-    return method == PeerMethod.GET_VOTER_STATUS ? Json.encodeValue(getStatus()) : rpc.handleRequest(server, method, request);
+    return method == PeerMethod.GET_VOTER_STATUS
+        ? Json.encodeValue(getStatus())
+        : rpc.handleRequest(server, method, request);
   }
 
   boolean hasFailed() {
@@ -97,21 +109,34 @@ final class Replica implements Closeable {
     }
     voters.sort(Comparator.comparing(Voter::id));
     DivisionInfo info = division.getInfo();
-    return new VoterStatus(server.getId().toString(), gate.isRecovered(), info.isLeader(), info.getCurrentTerm(),
-        LogPosition.of(last.getTerm(), last.getIndex()), voters);
+    return new VoterStatus(
+        server.getId().toString(),
+        gate.isRecovered(),
+        info.isLeader(),
+        info.getCurrentTerm(),
+        LogPosition.of(last.getTerm(), last.getIndex()),
+        voters);
+  }
+
+  boolean isLeader() {
+    return division.getInfo().isLeaderReady();
   }
 
   long requireLeaderTerm() throws NoLeaderException {
     long term = division.getInfo().getCurrentTerm();
-    if (!division.getInfo().isLeaderReady()) {
-      throw new NoLeaderException(server.getId()
-          + (gate.isRecovered() ? " is not the leader" : " has restarted and is waiting to compare logs with the other controllers"));
+    if (!isLeader()) {
+      throw new NoLeaderException(
+          server.getId()
+              + (gate.isRecovered()
+                  ? " is not the leader"
+                  : " has restarted and is waiting to compare logs with the other controllers"));
     }
     return term;
   }
 
   void submitCommand(byte[] command) throws IOException {
-    submitRequest(RaftClientRequest.writeRequestType(), Message.valueOf(ProtoUtils.toByteString(command)));
+    submitRequest(
+        RaftClientRequest.writeRequestType(), Message.valueOf(ProtoUtils.toByteString(command)));
   }
 
   void awaitReadIndex() throws IOException {
@@ -119,7 +144,15 @@ final class Replica implements Closeable {
   }
 
   void setVoters(List<Voter> voters) throws IOException {
-    awaitReply(server.setConfigurationAsync(new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), toRaftPeers(voters))), ADMIN_TIMEOUT);
+    awaitReply(
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                callIds.incrementAndGet(),
+                toRaftPeers(voters))),
+        ADMIN_TIMEOUT);
   }
 
   boolean isSnapshotDue() {
@@ -127,26 +160,44 @@ final class Replica implements Closeable {
   }
 
   void takeSnapshot() throws IOException {
-    awaitReply(server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), ADMIN_TIMEOUT.toMillis())), ADMIN_TIMEOUT);
+    awaitReply(
+        server.snapshotManagementAsync(
+            SnapshotManagementRequest.newCreate(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                callIds.incrementAndGet(),
+                ADMIN_TIMEOUT.toMillis())),
+        ADMIN_TIMEOUT);
   }
 
   private void submitRequest(RaftClientRequest.Type type, Message message) throws IOException {
     requireLeaderTerm();
-    RaftClientRequest request = RaftClientRequest.newBuilder().setClientId(clientId).setServerId(server.getId())
-        .setGroupId(GROUP_ID).setCallId(callIds.incrementAndGet()).setType(type).setMessage(message).build();
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(callIds.incrementAndGet())
+            .setType(type)
+            .setMessage(message)
+            .build();
     awaitReply(server.submitClientRequestAsync(request), REQUEST_TIMEOUT);
   }
 
-  private void awaitReply(CompletableFuture<RaftClientReply> future, Duration timeout) throws IOException {
+  private void awaitReply(CompletableFuture<RaftClientReply> future, Duration timeout)
+      throws IOException {
     try {
       RaftClientReply reply = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (!reply.isSuccess()) {
-        throw new NoLeaderException(server.getId() + " failed a Raft request: " + reply.getException());
+        throw new NoLeaderException(
+            server.getId() + " failed a Raft request: " + reply.getException());
       }
     } catch (ExecutionException e) {
       throw new NoLeaderException(server.getId() + " failed a Raft request: " + e.getCause());
     } catch (TimeoutException e) {
-      throw new NoLeaderException(server.getId() + " reached no majority within " + timeout.toSeconds() + " s");
+      throw new NoLeaderException(
+          server.getId() + " reached no majority within " + timeout.toSeconds() + " s");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted during a Raft request");

@@ -3,6 +3,7 @@ package io.raceproof.controller.raft;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+
 /** The deterministic state that a {@link RaftNode} replicates. One thread at a time calls it. */
 public interface ReplicatedState {
   /** Applies one committed command. An exception stops this replica. */

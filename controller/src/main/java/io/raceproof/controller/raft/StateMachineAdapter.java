@@ -26,6 +26,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+
 /**
  * Presents a {@link ReplicatedState} to Ratis and stores its snapshots, each in one file with an
  * MD5 digest beside it. Ratis's updater thread applies entries; the getters are thread-safe.
@@ -54,7 +55,8 @@ final class StateMachineAdapter extends BaseStateMachine {
   }
 
   @Override
-  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
     reinitialize();

@@ -28,6 +28,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+
 /**
  * Carries Ratis's protocol over a {@link PeerTransport}. Every election and replication message, in
  * either direction, passes the {@link RecoveryGate} here. Thread-safe.
@@ -73,51 +74,83 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         gate.checkLeader(request.getLeaderTerm());
         yield server.installSnapshot(request).toByteArray();
       }
-      case START_ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body)).toByteArray();
-      case GET_VOTER_STATUS -> throw new IllegalArgumentException(method + " is not a Ratis method");
+      case START_ELECTION ->
+          server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body)).toByteArray();
+      case GET_VOTER_STATUS ->
+          throw new IllegalArgumentException(method + " is not a Ratis method");
     };
   }
 
   private void checkCandidate(RequestVoteRequestProto request) throws IOException {
     TermIndexProto lastEntry = request.getCandidateLastEntry();
     // A pre-vote binds nobody, and refusing it by term would keep candidates below the term floor.
-    gate.checkCandidate(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(),
+    gate.checkCandidate(
+        request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(),
         LogPosition.of(lastEntry.getTerm(), lastEntry.getIndex()));
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(request);
-    return RequestVoteReplyProto.parseFrom(sendRequest(request.getServerRequest(), PeerMethod.REQUEST_VOTE, request.toByteArray(), REQUEST_TIMEOUT));
+    return RequestVoteReplyProto.parseFrom(
+        sendRequest(
+            request.getServerRequest(),
+            PeerMethod.REQUEST_VOTE,
+            request.toByteArray(),
+            REQUEST_TIMEOUT));
   }
 
   @Override
-  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
     Duration timeout = request.getEntriesCount() == 0 ? REQUEST_TIMEOUT : TRANSFER_TIMEOUT;
-    AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), PeerMethod.APPEND_ENTRIES, request.toByteArray(), timeout));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            sendRequest(
+                request.getServerRequest(),
+                PeerMethod.APPEND_ENTRIES,
+                request.toByteArray(),
+                timeout));
     FollowerInfo follower = followers.get(request.getServerRequest().getReplyId().toStringUtf8());
     if (follower != null
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // The follower lost entries that it had acknowledged. Ratis never lowers a match index within
-      // a term, so it would count those entries as replicated and not send them again. End the term.
-      return reply.toBuilder().setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER).setTerm(request.getLeaderTerm() + 1).build();
+      // a term, so it would count those entries as replicated and not send them again. End the
+      // term.
+      return reply.toBuilder()
+          .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+          .setTerm(request.getLeaderTerm() + 1)
+          .build();
     }
     return reply;
   }
 
   @Override
-  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(sendRequest(request.getServerRequest(), PeerMethod.INSTALL_SNAPSHOT, request.toByteArray(), TRANSFER_TIMEOUT));
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        sendRequest(
+            request.getServerRequest(),
+            PeerMethod.INSTALL_SNAPSHOT,
+            request.toByteArray(),
+            TRANSFER_TIMEOUT));
   }
 
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(sendRequest(request.getServerRequest(), PeerMethod.START_ELECTION, request.toByteArray(), REQUEST_TIMEOUT));
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        sendRequest(
+            request.getServerRequest(),
+            PeerMethod.START_ELECTION,
+            request.toByteArray(),
+            REQUEST_TIMEOUT));
   }
 
-  private byte[] sendRequest(RaftRpcRequestProto header, PeerMethod method, byte[] body, Duration timeout) throws IOException {
+  private byte[] sendRequest(
+      RaftRpcRequestProto header, PeerMethod method, byte[] body, Duration timeout)
+      throws IOException {
     String peerId = header.getReplyId().toStringUtf8();
     String address = addresses.get(peerId);
     if (address == null) {
@@ -127,7 +160,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   }
 
   @Override
-  public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     followers.put(follower.getId().toString(), follower);
     return ServerFactory.super.newLogAppender(division, state, follower);
   }

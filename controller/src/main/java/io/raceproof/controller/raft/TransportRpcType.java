@@ -1,8 +1,9 @@
 package io.raceproof.controller.raft;
 
+import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
-import picocli.CommandLine.Parameters;
+
 /** Plugs {@link TransportRpc} into Ratis, which instantiates this class by name. */
 public final class TransportRpcType implements RpcType {
   private static final String PARAMETER_NAME = "raceproof.rpc";

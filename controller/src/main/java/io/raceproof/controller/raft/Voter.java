@@ -1,6 +1,7 @@
 package io.raceproof.controller.raft;
 
 import org.apache.ratis.protocol.RaftPeer;
+
 /**
  * A member of the Raft group.
  *

@@ -1,6 +1,7 @@
 package io.raceproof.controller.raft;
 
 import java.util.List;
+
 /**
  * One controller's Raft state, as a recovering peer and an operator see it.
  *
@@ -8,4 +9,10 @@ import java.util.List;
  *     its last start
  * @param voters the group according to this controller's log
  */
-public record VoterStatus(String id, boolean recovered, boolean leader, long term, LogPosition lastEntry, List<Voter> voters) {}
+public record VoterStatus(
+    String id,
+    boolean recovered,
+    boolean leader,
+    long term,
+    LogPosition lastEntry,
+    List<Voter> voters) {}

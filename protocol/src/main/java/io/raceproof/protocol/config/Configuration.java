@@ -1,7 +1,9 @@
 package io.raceproof.protocol.config;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A validated configuration file.
@@ -9,6 +11,23 @@ import java.util.Map;
  * @param services the catalog, by service name
  */
 public record Configuration(
-    Map<String, ServiceEntry> services,
-    Declarations declarations,
-    List<Suppression> suppressions) {}
+    Map<String, ServiceEntry> services, Declarations declarations, List<Suppression> suppressions) {
+  public static final Configuration EMPTY =
+      new Configuration(Map.of(), Declarations.NONE, List.of());
+
+  /** Returns the distinct owners that the catalog names for {@code serviceNames}. */
+  public List<String> listOwners(List<String> serviceNames) {
+    return serviceNames.stream()
+        .flatMap(name -> Optional.ofNullable(services.get(name)).map(ServiceEntry::owner).stream())
+        .distinct()
+        .toList();
+  }
+
+  public Optional<Suppression> findSuppression(String key, LocalDate today) {
+    return suppressions.stream()
+        .filter(
+            suppression -> suppression.expires() == null || !today.isAfter(suppression.expires()))
+        .filter(suppression -> suppression.keys().matches(key))
+        .findFirst();
+  }
+}

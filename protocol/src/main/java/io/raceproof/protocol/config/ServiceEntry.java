@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workingDirectory absolute; defaults to the directory of the configuration file
  * @param port the port on which the service listens; null if it has none or several
+ * @param credentials for each lower-case header name, the value that replaces its redacted one
  */
 public record ServiceEntry(
     List<String> command,
@@ -17,4 +18,5 @@ public record ServiceEntry(
     String workingDirectory,
     @Nullable Integer port,
     @Nullable String owner,
-    Duration startupTimeout) {}
+    Duration startupTimeout,
+    Map<String, String> credentials) {}

@@ -17,4 +17,36 @@ public record Finding(
     List<String> owners,
     long occurrenceCount,
     Instant firstSeenAt,
-    @Nullable Instant confirmedAt) {}
+    @Nullable Instant confirmedAt) {
+  public Finding withState(FindingState newState, String newReason) {
+    return new Finding(
+        id,
+        newState,
+        newReason,
+        harm,
+        evidence,
+        summary,
+        resources,
+        services,
+        owners,
+        occurrenceCount,
+        firstSeenAt,
+        confirmedAt);
+  }
+
+  public Finding withOwners(List<String> newOwners) {
+    return new Finding(
+        id,
+        state,
+        reason,
+        harm,
+        evidence,
+        summary,
+        resources,
+        services,
+        newOwners,
+        occurrenceCount,
+        firstSeenAt,
+        confirmedAt);
+  }
+}

@@ -12,6 +12,18 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Verdict.Inconclusive.class, name = "inconclusive")
 })
 public sealed interface Verdict {
+  /** Returns the harm's summary, or the reason and any remedy. */
+  default String describeReason() {
+    if (this instanceof Confirmed confirmed) {
+      return confirmed.proof().diagnosis().summary();
+    }
+    if (this instanceof Inconclusive inconclusive) {
+      return inconclusive.reason()
+          + (inconclusive.remedy().isEmpty() ? "" : ". To decide it: " + inconclusive.remedy());
+    }
+    return this instanceof Refuted refuted ? refuted.reason() : ((Ordered) this).reason();
+  }
+
   /** A feasible schedule reproduced a named harm. */
   record Confirmed(Proof proof) implements Verdict {}
 

@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The JSON form of records: components only, snake_case names and enums, base64 bytes and RFC 3339
@@ -53,6 +54,11 @@ public final class Json {
           .build();
 
   private Json() {}
+
+  /** Returns the JSON name of {@code constant}, such as {@code lost_update}. */
+  public static String formatEnum(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
 
   public static byte[] encodeValue(Object value) {
     try {

@@ -1,0 +1,110 @@
+package io.raceproof.controller;
+
+import io.raceproof.controller.leader.LeaderServices;
+import io.raceproof.controller.raft.NoLeaderException;
+import io.raceproof.controller.raft.PeerTransport;
+import io.raceproof.controller.raft.RaftNode;
+import io.raceproof.controller.raft.RaftSettings;
+import io.raceproof.controller.raft.Voter;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.protocol.cluster.ControllerGroup;
+import io.raceproof.protocol.concurrent.PeriodicTask;
+import io.raceproof.protocol.config.Configuration;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The controller role: a Raft replica that, while it leads, serves the cluster. Thread-safe. */
+public final class Controller implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+
+  private final ControllerState state;
+  private final RaftNode raft;
+  private final Supplier<Configuration> configuration;
+  private final PeriodicTask maintenance;
+  private @Nullable LeaderServices services;
+  private long servicesTerm;
+
+  /**
+   * Where a controller runs.
+   *
+   * @param voters see {@link RaftSettings#voters()}
+   */
+  public record Options(String nodeId, List<Voter> voters, Path directory) {}
+
+  public Controller(Options options, PeerTransport transport, Supplier<Configuration> configuration)
+      throws IOException {
+    this.configuration = configuration;
+    state = new ControllerState(options.directory().resolve("blobs"));
+    raft =
+        new RaftNode(
+            new RaftSettings(
+                options.nodeId(),
+                options.voters(),
+                options.directory().resolve("raft"),
+                ELECTION_TIMEOUT),
+            transport,
+            state);
+    maintenance =
+        PeriodicTask.start(
+            "controller-maintenance",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              if (isLeader()) {
+                requireServices().runMaintenance();
+              }
+            });
+  }
+
+  public RaftNode getRaftNode() {
+    return raft;
+  }
+
+  public boolean isLeader() {
+    return raft.isLeader();
+  }
+
+  /**
+   * Returns the leader's implementation of an interface in {@code protocol.cluster}, for one call.
+   */
+  public <T> T getService(Class<T> type) throws NoLeaderException {
+    LeaderServices current = requireServices();
+    return type == ControllerGroup.class
+        ? type.cast(new VoterService(raft))
+        : current.getService(type);
+  }
+
+  private synchronized LeaderServices requireServices() throws NoLeaderException {
+    long term = raft.requireLeaderTerm();
+    if (services == null || servicesTerm != term) {
+      LOG.info("{} is the leader in term {}", raft.getNodeId(), term);
+      Instant startAt = Instant.now();
+      long startNanos = System.nanoTime();
+      services =
+          new LeaderServices(
+              raft,
+              state,
+              configuration,
+              () ->
+                  startAt.plusNanos(System.nanoTime() - startNanos).truncatedTo(ChronoUnit.MILLIS));
+      servicesTerm = term;
+    }
+    return services;
+  }
+
+  @Override
+  public void close() throws IOException {
+    maintenance.close();
+    raft.close();
+  }
+}

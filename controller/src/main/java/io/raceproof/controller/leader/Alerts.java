@@ -1,0 +1,67 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.protocol.status.ReplayQueueStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Names the conditions that distinguish "no races" from "not watching". */
+final class Alerts {
+  private static final int MAX_NAMED_EMITTERS = 10;
+  private static final long MAX_QUEUE_DELAY_SECONDS = 240;
+
+  private Alerts() {}
+
+  static List<String> listAlerts(
+      List<NodeStatus> nodes, List<EmitterStatus> emitters, ReplayQueueStatus queue) {
+    List<String> alerts = new ArrayList<>();
+    for (NodeStatus node : nodes) {
+      if (node.state() == NodeStatus.State.DOWN) {
+        alerts.add("Node " + node.id() + " is down.");
+      }
+      if (node.ingestion() != null && node.ingestion().sampling()) {
+        alerts.add("Collector " + node.id() + " is overloaded, and emitters are sampling.");
+      }
+      if (node.ingestion() != null && !node.ingestion().refusalReason().isEmpty()) {
+        alerts.add(
+            "Collector "
+                + node.id()
+                + " is refusing batches: "
+                + node.ingestion().refusalReason()
+                + ".");
+      }
+      if ("none".equals(node.isolation())) {
+        alerts.add(
+            "Node "
+                + node.id()
+                + " has no kernel isolation for replays; run `raceproof doctor` there.");
+      }
+    }
+    if (emitters.stream().noneMatch(emitter -> emitter.state() == EmitterStatus.State.LIVE)) {
+      alerts.add("No emitter is sending events, so nothing is being watched.");
+    }
+    List<EmitterStatus> silent =
+        emitters.stream().filter(emitter -> emitter.state() == EmitterStatus.State.SILENT).toList();
+    silent.stream()
+        .limit(MAX_NAMED_EMITTERS)
+        .forEach(
+            emitter ->
+                alerts.add(
+                    "Emitter %s of %s on %s is silent, so windows on its keys are incomplete."
+                        .formatted(emitter.id(), emitter.service(), emitter.instanceId())));
+    if (silent.size() > MAX_NAMED_EMITTERS) {
+      alerts.add((silent.size() - MAX_NAMED_EMITTERS) + " more emitters are silent.");
+    }
+    if (queue.slots() == 0) {
+      alerts.add("No sandbox worker is up, so no candidate can be proven.");
+    }
+    if (queue.oldestWaitingSeconds() > MAX_QUEUE_DELAY_SECONDS) {
+      alerts.add(
+          "The oldest candidate has waited "
+              + queue.oldestWaitingSeconds()
+              + " s for a replay; add sandbox workers.");
+    }
+    return alerts;
+  }
+}

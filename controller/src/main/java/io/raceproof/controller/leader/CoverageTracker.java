@@ -1,0 +1,172 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.Roster;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.status.WindowStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The latest status of each collector and progress of each emitter. Except for {@link #saveCounts},
+ * callers hold the state's monitor.
+ */
+final class CoverageTracker {
+  private static final int RECENT_SECOND_COUNT = 120;
+  private static final int MAX_SHOWN_DEFECTS = 100;
+
+  private final StateAccess access;
+  private final Map<Long, CollectorStatus> statuses = new HashMap<>();
+  private final Map<Long, EmitterProgress> progressByEmitter = new HashMap<>();
+
+  /** By epoch second, then by collector incarnation. */
+  private final NavigableMap<Long, Map<Long, CollectorStatus.WindowSecond>> recentSeconds =
+      new TreeMap<>();
+
+  CoverageTracker(StateAccess access) {
+    this.access = access;
+  }
+
+  void recordStatus(long incarnation, CollectorStatus status) {
+    statuses.put(incarnation, status);
+    for (EmitterProgress progress : status.emitters()) {
+      progressByEmitter.merge(progress.emitterId(), progress, CoverageTracker::selectNewer);
+    }
+    for (CollectorStatus.WindowSecond second : status.windows().recentSeconds()) {
+      recentSeconds
+          .computeIfAbsent(second.epochSecond(), key -> new HashMap<>())
+          .put(incarnation, second);
+    }
+    while (recentSeconds.size() > RECENT_SECOND_COUNT) {
+      recentSeconds.pollFirstEntry();
+    }
+  }
+
+  Optional<CollectorStatus> findStatus(ControllerState state, Member member) {
+    return state
+        .getMembership()
+        .getMap()
+        .findCollector(member.incarnation())
+        .map(collector -> statuses.get(collector.incarnation()));
+  }
+
+  /** Returns the statuses of the collectors in the current map. */
+  List<CollectorStatus> listStatuses(ControllerState state) {
+    return state.getMembership().getMap().collectors().stream()
+        .flatMap(member -> findStatus(state, member).stream())
+        .toList();
+  }
+
+  Optional<EmitterProgress> findProgress(ControllerState state, long emitterId) {
+    return Stream.concat(
+            state.getRoster().findSavedProgress(emitterId).stream(),
+            Stream.ofNullable(progressByEmitter.get(emitterId)))
+        .reduce(CoverageTracker::selectNewer);
+  }
+
+  List<WindowDefect> listDefects(ControllerState state) {
+    return listStatuses(state).stream().flatMap(status -> status.defects().stream()).toList();
+  }
+
+  WindowStatus getWindowStatus(ControllerState state) {
+    Map<Long, StateCommand.WindowCounts> counts =
+        new HashMap<>(state.getMembership().getWindowCounts());
+    listWindowCounts(state).forEach(current -> counts.put(current.incarnation(), current));
+    List<CollectorStatus.WindowSecond> seconds = new ArrayList<>();
+    recentSeconds.forEach(
+        (epochSecond, shares) ->
+            seconds.add(
+                new CollectorStatus.WindowSecond(
+                    epochSecond,
+                    shares.values().stream().mapToInt(CollectorStatus.WindowSecond::complete).sum(),
+                    shares.values().stream()
+                        .mapToInt(CollectorStatus.WindowSecond::incomplete)
+                        .sum())));
+    return new WindowStatus(
+        listStatuses(state).stream().mapToLong(status -> status.windows().open()).sum(),
+        counts.values().stream().mapToLong(StateCommand.WindowCounts::complete).sum(),
+        counts.values().stream().mapToLong(StateCommand.WindowCounts::incomplete).sum(),
+        seconds,
+        listDefects(state).stream()
+            .sorted(Comparator.comparingLong(WindowDefect::endMicros).reversed())
+            .limit(MAX_SHOWN_DEFECTS)
+            .map(defect -> describeDefect(state, defect))
+            .toList());
+  }
+
+  void saveCounts() throws IOException {
+    access.commitCommand(
+        access.callLocked(
+            state -> {
+              Roster roster = state.getRoster();
+              statuses
+                  .keySet()
+                  .removeIf(
+                      incarnation ->
+                          state.getMembership().getMap().findCollector(incarnation).isEmpty());
+              progressByEmitter
+                  .keySet()
+                  .removeIf(emitterId -> roster.findEntry(emitterId).isEmpty());
+              List<EmitterProgress> retired =
+                  progressByEmitter.keySet().stream()
+                      .filter(
+                          emitterId ->
+                              roster.findEntry(emitterId).map(RosterEntry::retirement).isPresent())
+                      .flatMap(emitterId -> findProgress(state, emitterId).stream())
+                      .filter(
+                          progress ->
+                              roster
+                                  .findSavedProgress(progress.emitterId())
+                                  .filter(progress::equals)
+                                  .isEmpty())
+                      .toList();
+              return new StateCommand.SaveCoverage(
+                  listWindowCounts(state), retired, access.getTime());
+            }));
+  }
+
+  private List<StateCommand.WindowCounts> listWindowCounts(ControllerState state) {
+    return state.getMembership().getMap().collectors().stream()
+        .flatMap(
+            member ->
+                findStatus(state, member)
+                    .map(
+                        status ->
+                            new StateCommand.WindowCounts(
+                                member.incarnation(),
+                                status.windows().complete(),
+                                status.windows().incomplete()))
+                    .stream())
+        .toList();
+  }
+
+  private static WindowStatus.Defect describeDefect(ControllerState state, WindowDefect defect) {
+    return new WindowStatus.Defect(
+        state
+            .getRoster()
+            .findEntry(defect.evidence().emitterId())
+            .map(entry -> entry.registration().origin().service())
+            .orElse(""),
+        MissingEvidenceText.describeEvidence(state.getRoster(), defect.evidence()),
+        EpochMicros.toInstant(Math.max(0, defect.startMicros())),
+        defect.endMicros() == Long.MAX_VALUE ? null : EpochMicros.toInstant(defect.endMicros()));
+  }
+
+  private static EmitterProgress selectNewer(EmitterProgress earlier, EmitterProgress later) {
+    return later.lastSequence() >= earlier.lastSequence() ? later : earlier;
+  }
+}

@@ -1,0 +1,79 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.Priority;
+import io.raceproof.controller.state.SignatureHistory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Orders the waiting jobs. New anomalies always come first and resamples last. The priorities
+ * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
+ * another. Within a priority, the signature that has had the fewest replays comes first, then the
+ * job with the fewest cold services, then the oldest. Callers hold the state's monitor.
+ */
+final class JobSelector {
+  private static final List<Priority> ROTATION =
+      List.of(
+          Priority.NEW_CLASS,
+          Priority.NEW_CLASS,
+          Priority.REPEATED_ANOMALY,
+          Priority.NEW_CLASS,
+          Priority.RERUN);
+
+  private int rotationIndex;
+
+  private record RankedJob(Job job, long replayCount, long coldServiceCount) {}
+
+  Optional<Job> selectJob(ControllerState state, Set<Long> leasedJobIds, Set<String> warmServices) {
+    Map<Priority, List<Job>> waiting = new EnumMap<>(Priority.class);
+    Map<String, Integer> runningCounts = new HashMap<>();
+    for (Job job : state.getJobs().listJobs()) {
+      if (leasedJobIds.contains(job.id())) {
+        runningCounts.merge(job.groupId(), 1, Integer::sum);
+      } else {
+        waiting.computeIfAbsent(job.priority(), priority -> new ArrayList<>()).add(job);
+      }
+    }
+    return waiting.getOrDefault(selectPriority(waiting.keySet()), List.of()).stream()
+        .map(
+            job ->
+                new RankedJob(
+                    job,
+                    (long) runningCounts.getOrDefault(job.groupId(), 0)
+                        + state
+                            .getSignatures()
+                            .findHistory(job.groupId())
+                            .map(SignatureHistory::countTestedClasses)
+                            .orElse(0),
+                    job.services().stream()
+                        .filter(service -> !warmServices.contains(service))
+                        .count()))
+        .min(
+            Comparator.comparingLong(RankedJob::replayCount)
+                .thenComparingLong(RankedJob::coldServiceCount)
+                .thenComparingLong(ranked -> ranked.job().id()))
+        .map(RankedJob::job);
+  }
+
+  private Priority selectPriority(Set<Priority> available) {
+    if (available.contains(Priority.NEW_ANOMALY)) {
+      return Priority.NEW_ANOMALY;
+    }
+    for (int attempt = 0; attempt < ROTATION.size(); attempt++) {
+      Priority priority = ROTATION.get(rotationIndex);
+      rotationIndex = (rotationIndex + 1) % ROTATION.size();
+      if (available.contains(priority)) {
+        return priority;
+      }
+    }
+    return Priority.RESAMPLE;
+  }
+}

@@ -1,0 +1,96 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.raft.Consensus;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.protocol.config.Configuration;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The services of one leader term. What they keep in memory (heartbeat times, leases, progress)
+ * ends with the term; nodes report it again to the next leader. Thread-safe.
+ */
+public final class LeaderServices {
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration REVIEW_INTERVAL = Duration.ofSeconds(1);
+
+  private final StateAccess access;
+  private final NodeService nodes;
+  private final CollectorService collectors;
+  private final CoverageTracker coverage;
+  private final LeaseService leases;
+  private final AdmissionService admission;
+  private final ReportReviewer reviewer;
+  private final List<Object> services;
+  private Instant nextSaveAt;
+  private Instant nextReviewAt;
+
+  /** {@code clock} must not jump, because it also measures timeouts. */
+  public LeaderServices(
+      Consensus consensus,
+      ControllerState state,
+      Supplier<Configuration> configuration,
+      InstantSource clock) {
+    access = new StateAccess(consensus, state, clock);
+    nodes = new NodeService(access);
+    coverage = new CoverageTracker(access);
+    collectors = new CollectorService(access, coverage);
+    leases = new LeaseService(access, nodes);
+    admission = new AdmissionService(access, nodes);
+    reviewer = new ReportReviewer(access, nodes, coverage);
+    FindingService findings = new FindingService(access, admission, configuration);
+    StatusService status =
+        new StatusService(
+            access,
+            new StatusService.Sources(
+                consensus.getNodeId(), nodes, coverage, admission, leases, findings));
+    services =
+        List.of(
+            nodes,
+            collectors,
+            leases,
+            admission,
+            findings,
+            status,
+            new RosterService(access, coverage));
+    nextSaveAt = clock.instant().plus(SAVE_INTERVAL);
+    nextReviewAt = clock.instant();
+  }
+
+  /** Returns the implementation of one of the interfaces in {@code protocol.cluster}. */
+  public <T> T getService(Class<T> type) {
+    return services.stream()
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the controller does not implement " + type));
+  }
+
+  /** Performs the time-driven work. One thread calls this several times per second. */
+  public void runMaintenance() throws IOException {
+    collectors.expireCollectors();
+    leases.expireLeases();
+    Instant now = access.getTime();
+    if (!now.isBefore(nextReviewAt)) {
+      nextReviewAt = now.plus(REVIEW_INTERVAL);
+      reviewer.enqueueReruns();
+      reviewer.markLateEvidence();
+    }
+    if (!now.isBefore(nextSaveAt)) {
+      nextSaveAt = now.plus(SAVE_INTERVAL);
+      saveCounts();
+      nodes.removeExpiredNodes();
+    }
+  }
+
+  /** Replicates the occurrence, window and event counts that only this leader's memory holds. */
+  public void saveCounts() throws IOException {
+    admission.saveOccurrences();
+    coverage.saveCounts();
+  }
+}

@@ -1,0 +1,104 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Tracks which nodes are up and what their sandboxes offer. */
+final class NodeService implements NodeRegistry {
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETENTION = Duration.ofDays(1);
+
+  private final StateAccess access;
+  private final Instant termStartAt;
+  private final Map<String, ReceivedReport> reports = new ConcurrentHashMap<>();
+
+  private record ReceivedReport(NodeReport report, Instant receivedAt) {}
+
+  NodeService(StateAccess access) {
+    this.access = access;
+    termStartAt = access.getTime();
+  }
+
+  @Override
+  public void reportNode(NodeReport report) throws IOException {
+    Member member = report.member();
+    Optional<String> otherUrl =
+        findLiveReport(member.id())
+            .map(live -> live.member().apiUrl())
+            .filter(url -> !url.equals(member.apiUrl()));
+    if (otherUrl.isPresent()) {
+      throw new IllegalArgumentException(
+          "node id " + member.id() + " is in use by " + otherUrl.get());
+    }
+    if (access.callLocked(
+        state -> state.getMembership().findNode(member.id()).filter(member::equals).isEmpty())) {
+      access.commitCommand(new StateCommand.RegisterNode(member));
+    }
+    reports.put(member.id(), new ReceivedReport(report, access.getTime()));
+  }
+
+  @Override
+  public void setDraining(String nodeId, boolean draining) throws IOException {
+    Member member =
+        access
+            .readLinearizable(state -> state.getMembership().findNode(nodeId))
+            .orElseThrow(() -> new NoSuchElementException("no node has the id " + nodeId));
+    if (!member.roles().contains(Role.COLLECTOR)) {
+      throw new IllegalArgumentException(
+          "node " + nodeId + " has no collector role, so it can be stopped without draining");
+    }
+    access.commitCommand(new StateCommand.SetDraining(nodeId, draining));
+  }
+
+  @Override
+  public void removeNode(String nodeId) throws IOException {
+    if (findLiveReport(nodeId).isPresent()) {
+      throw new IllegalArgumentException("node " + nodeId + " is running; stop it first");
+    }
+    access.commitCommand(new StateCommand.RemoveNode(nodeId));
+    reports.remove(nodeId);
+  }
+
+  Optional<NodeReport> findLiveReport(String nodeId) {
+    Instant cutoff = access.getTime().minus(REPORT_TIMEOUT);
+    return Optional.ofNullable(reports.get(nodeId))
+        .filter(received -> received.receivedAt().isAfter(cutoff))
+        .map(ReceivedReport::report);
+  }
+
+  List<NodeReport.Sandbox> listSandboxes() {
+    return reports.keySet().stream()
+        .flatMap(id -> findLiveReport(id).map(NodeReport::sandbox).stream())
+        .toList();
+  }
+
+  int countSlots() {
+    return listSandboxes().stream().mapToInt(NodeReport.Sandbox::slotCount).sum();
+  }
+
+  /**
+   * Controllers stay listed until an operator removes them, because they count toward the quorum.
+   */
+  void removeExpiredNodes() throws IOException {
+    for (Member member :
+        access.callLocked(state -> List.copyOf(state.getMembership().listNodes()))) {
+      ReceivedReport received = reports.get(member.id());
+      Instant lastSeenAt = received == null ? termStartAt : received.receivedAt();
+      if (!member.roles().contains(Role.CONTROLLER)
+          && lastSeenAt.plus(RETENTION).isBefore(access.getTime())) {
+        removeNode(member.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.Priority;
+import io.raceproof.controller.state.Report;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Revisits reports when the catalog gets a new build or late events reach their windows. */
+final class ReportReviewer {
+  private static final int MAX_QUEUED_RERUNS = 256;
+
+  private final StateAccess access;
+  private final NodeService nodes;
+  private final CoverageTracker coverage;
+
+  ReportReviewer(StateAccess access, NodeService nodes, CoverageTracker coverage) {
+    this.access = access;
+    this.nodes = nodes;
+    this.coverage = coverage;
+  }
+
+  void enqueueReruns() throws IOException {
+    Map<String, Long> builds = getAgreedFingerprints();
+    List<String> reportIds =
+        access.callLocked(
+            state -> {
+              long queuedCount =
+                  state.getJobs().listJobs().stream()
+                      .filter(job -> job.priority() == Priority.RERUN)
+                      .count();
+              return state.getReports().listReports().stream()
+                  .filter(report -> hasNewBuild(report, builds))
+                  .map(Report::getId)
+                  .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
+                  .limit(Math.max(0, MAX_QUEUED_RERUNS - queuedCount))
+                  .toList();
+            });
+    if (!reportIds.isEmpty()) {
+      access.commitCommand(new StateCommand.EnqueueReruns(reportIds, access.getTime()));
+    }
+  }
+
+  void markLateEvidence() throws IOException {
+    List<StateCommand> commands = new ArrayList<>();
+    access.runLocked(
+        state -> {
+          List<WindowDefect> lateBatches =
+              coverage.listDefects(state).stream()
+                  .filter(defect -> defect.evidence().cause() == MissingEvidence.Cause.LATE_BATCH)
+                  .toList();
+          for (Report report :
+              lateBatches.isEmpty() ? List.<Report>of() : state.getReports().listReports()) {
+            Witness witness = report.getProof().witness();
+            lateBatches.stream()
+                .filter(
+                    defect ->
+                        !report.hasLateEvidence()
+                            && defect.overlapsRange(witness.startMicros(), witness.endMicros())
+                            && defect.affectsResource(
+                                witness.signature().patternId(), witness.keyHash()))
+                .findFirst()
+                .ifPresent(
+                    defect ->
+                        commands.add(
+                            new StateCommand.MarkLateEvidence(
+                                report.getId(),
+                                MissingEvidenceText.describeEvidence(
+                                    state.getRoster(), defect.evidence()))));
+          }
+        });
+    for (StateCommand command : commands) {
+      access.commitCommand(command);
+    }
+  }
+
+  /**
+   * During a rollout the workers disagree, and a rerun's verdict would depend on which one ran it.
+   */
+  private Map<String, Long> getAgreedFingerprints() {
+    List<NodeReport.Sandbox> sandboxes = nodes.listSandboxes();
+    Map<String, Long> agreed =
+        new HashMap<>(sandboxes.isEmpty() ? Map.of() : sandboxes.get(0).buildFingerprints());
+    sandboxes.forEach(
+        sandbox -> agreed.entrySet().retainAll(sandbox.buildFingerprints().entrySet()));
+    return agreed;
+  }
+
+  private static boolean hasNewBuild(Report report, Map<String, Long> builds) {
+    return report.getProof().services().stream()
+        .anyMatch(
+            service ->
+                builds.containsKey(service)
+                    && !Objects.equals(
+                        builds.get(service), report.getBuildFingerprints().get(service)));
+  }
+}

@@ -1,0 +1,86 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.raft.NoLeaderException;
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.EmitterRoster;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.status.EmitterStatus;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Set;
+
+/** Retires emitters on the word of an operator or an orchestrator. */
+final class RosterService implements EmitterRoster {
+  private final StateAccess access;
+  private final CoverageTracker coverage;
+
+  RosterService(StateAccess access, CoverageTracker coverage) {
+    this.access = access;
+    this.coverage = coverage;
+  }
+
+  @Override
+  public List<String> retireEmitter(String id) throws IOException {
+    List<Long> emitterIds =
+        access.readLinearizable(
+            state ->
+                state.getRoster().listEntries().stream()
+                    .map(entry -> entry.registration().origin())
+                    .filter(
+                        origin ->
+                            origin.instanceId().equals(id)
+                                || EmitterStatus.formatId(origin.emitterId()).equalsIgnoreCase(id))
+                    .map(Origin::emitterId)
+                    .toList());
+    if (emitterIds.isEmpty()) {
+      throw new NoSuchElementException("no emitter has the id or instance id " + id);
+    }
+    return commitRetirements(emitterIds, Retirement.Cause.OPERATOR, access.getTime());
+  }
+
+  @Override
+  public List<String> syncEmitters(Set<String> liveInstanceIds, Instant listedAt)
+      throws IOException {
+    long listedMicros = EpochMicros.of(listedAt);
+    List<Long> emitterIds =
+        access.readLinearizable(
+            state -> {
+              if (coverage.listStatuses(state).size()
+                  < state.getMembership().getMap().collectors().size()) {
+                throw new NoLeaderException(
+                    "the leader has not yet received every collector's status");
+              }
+              return state.getRoster().listEntries().stream()
+                  .filter(entry -> entry.retirement() == null)
+                  .map(RosterEntry::registration)
+                  .filter(
+                      registration ->
+                          registration.startMicros() < listedMicros
+                              && !liveInstanceIds.contains(registration.origin().instanceId()))
+                  .map(registration -> registration.origin().emitterId())
+                  .filter(
+                      emitterId ->
+                          coverage
+                              .findProgress(state, emitterId)
+                              .filter(progress -> progress.sealedThroughMicros() > listedMicros)
+                              .isEmpty())
+                  .toList();
+            });
+    return commitRetirements(emitterIds, Retirement.Cause.ORCHESTRATOR, access.getTime());
+  }
+
+  private List<String> commitRetirements(List<Long> emitterIds, Retirement.Cause cause, Instant at)
+      throws IOException {
+    if (!emitterIds.isEmpty()) {
+      List<Retirement> retirements =
+          emitterIds.stream().map(id -> new Retirement(id, cause, EpochMicros.of(at))).toList();
+      access.commitCommand(new StateCommand.UpdateRoster(List.of(), retirements, List.of()));
+    }
+    return emitterIds.stream().map(EmitterStatus::formatId).toList();
+  }
+}

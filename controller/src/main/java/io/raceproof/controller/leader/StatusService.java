@@ -1,0 +1,198 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.Job;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.protocol.status.ReplayQueueStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Assembles the cluster status from the replicated state and the leader's memory. */
+final class StatusService implements StatusSource {
+  private static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(8);
+  private static final int MAX_HOT_KEYS = 20;
+
+  private final StateAccess access;
+  private final Sources sources;
+
+  record Sources(
+      String leaderId,
+      NodeService nodes,
+      CoverageTracker coverage,
+      AdmissionService admission,
+      LeaseService leases,
+      FindingService findings) {}
+
+  StatusService(StateAccess access, Sources sources) {
+    this.access = access;
+    this.sources = sources;
+  }
+
+  @Override
+  public ClusterStatus getStatus() throws IOException {
+    return access.readLinearizable(
+        state -> {
+          List<CollectorStatus> collectors = sources.coverage().listStatuses(state);
+          List<EmitterStatus> emitters =
+              state.getRoster().listEntries().stream()
+                  .map(entry -> describeEmitter(state, entry))
+                  .sorted(
+                      Comparator.comparing(EmitterStatus::service)
+                          .thenComparing(EmitterStatus::startedAt))
+                  .toList();
+          EventCounts events =
+              emitters.stream()
+                  .map(EmitterStatus::events)
+                  .reduce(state.getRoster().getPurgedEvents(), EventCounts::plus)
+                  .plusPending(
+                      collectors.stream()
+                          .mapToLong(collector -> collector.ingestion().pendingEvents())
+                          .sum());
+          List<NodeStatus> nodes =
+              state.getMembership().listNodes().stream()
+                  .map(member -> describeNode(state, member))
+                  .toList();
+          ReplayQueueStatus queue = describeQueue(state);
+          List<CollectorStatus.HotKey> hotKeys =
+              collectors.stream()
+                  .flatMap(collector -> collector.hotKeys().stream())
+                  .sorted(
+                      Comparator.comparingLong(CollectorStatus.HotKey::accessesPerSecond)
+                          .reversed())
+                  .limit(MAX_HOT_KEYS)
+                  .toList();
+          return new ClusterStatus(
+              events,
+              sources.coverage().getWindowStatus(state),
+              nodes,
+              emitters,
+              queue,
+              FindingService.countStates(sources.findings().listAll(state)),
+              hotKeys,
+              listUnwatched(state),
+              Alerts.listAlerts(nodes, emitters, queue));
+        });
+  }
+
+  private EmitterStatus describeEmitter(ControllerState state, RosterEntry entry) {
+    Origin origin = entry.registration().origin();
+    Optional<EmitterProgress> progress = sources.coverage().findProgress(state, origin.emitterId());
+    Instant startedAt = EpochMicros.toInstant(entry.registration().startMicros());
+    Retirement retirement = entry.retirement();
+    // A final seal covers all later time.
+    long maxSealMicros =
+        retirement == null ? EpochMicros.of(access.getTime()) : retirement.atMicros();
+    Optional<Instant> sealedThrough =
+        progress
+            .map(
+                known ->
+                    EpochMicros.toInstant(Math.min(known.sealedThroughMicros(), maxSealMicros)))
+            .filter(startedAt::isBefore);
+    EmitterStatus.State emitterState = EmitterStatus.State.RETIRED;
+    if (retirement == null) {
+      boolean silent =
+          sealedThrough.orElse(startedAt).plus(SILENCE_THRESHOLD).isBefore(access.getTime());
+      emitterState = silent ? EmitterStatus.State.SILENT : EmitterStatus.State.LIVE;
+    }
+    return new EmitterStatus(
+        EmitterStatus.formatId(origin.emitterId()),
+        origin.service(),
+        origin.instanceId(),
+        origin.buildDigest(),
+        emitterState,
+        startedAt,
+        sealedThrough.orElse(null),
+        retirement == null ? null : retirement.cause(),
+        retirement != null && retirement.cause() != Retirement.Cause.SHUTDOWN,
+        progress.map(EventCounts::of).orElse(EventCounts.ZERO));
+  }
+
+  private NodeStatus describeNode(ControllerState state, Member member) {
+    Optional<NodeReport> report = sources.nodes().findLiveReport(member.id());
+    Optional<CollectorStatus> collector = sources.coverage().findStatus(state, member);
+    NodeStatus.State nodeState = NodeStatus.State.UP;
+    if (report.isEmpty()) {
+      nodeState = NodeStatus.State.DOWN;
+    } else if (state.getMembership().isDraining(member.id())) {
+      nodeState =
+          collector.filter(CollectorStatus::drained).isPresent()
+              ? NodeStatus.State.DRAINED
+              : NodeStatus.State.DRAINING;
+    }
+    return new NodeStatus(
+        member.id(),
+        member.roles(),
+        report.map(NodeReport::pid).orElse(0L),
+        member.apiUrl(),
+        member.dataAddress(),
+        nodeState,
+        member.id().equals(sources.leaderId()),
+        Collections.frequency(state.getMembership().getMap().partitionOwners(), member.id()),
+        report.map(NodeReport::sandbox).map(NodeReport.Sandbox::isolation).orElse(null),
+        collector.map(CollectorStatus::ingestion).orElse(null));
+  }
+
+  private ReplayQueueStatus describeQueue(ControllerState state) {
+    Collection<Job> jobs = state.getJobs().listJobs();
+    List<Job> waiting = jobs.stream().filter(job -> !sources.leases().isLeased(job)).toList();
+    return new ReplayQueueStatus(
+        waiting.size() + sources.admission().countReservations(),
+        jobs.size() - waiting.size(),
+        state.getJobs().getCompletedCount(),
+        sources.admission().getShedCount(),
+        sources.nodes().countSlots(),
+        waiting.isEmpty()
+            ? 0
+            : Duration.between(waiting.get(0).enqueuedAt(), access.getTime()).toSeconds());
+  }
+
+  private List<ClusterStatus.Unwatched> listUnwatched(ControllerState state) {
+    record Key(String service, String library, String description) {}
+    Map<Key, Long> counts = new LinkedHashMap<>();
+    for (RosterEntry entry : state.getRoster().listEntries()) {
+      Origin origin = entry.registration().origin();
+      for (UnwatchedOperation operation :
+          sources
+              .coverage()
+              .findProgress(state, origin.emitterId())
+              .map(EmitterProgress::unwatched)
+              .orElse(List.of())) {
+        counts.merge(
+            new Key(origin.service(), operation.library(), operation.description()),
+            operation.count(),
+            Long::sum);
+      }
+    }
+    return counts.entrySet().stream()
+        .map(
+            entry ->
+                new ClusterStatus.Unwatched(
+                    entry.getKey().service(),
+                    entry.getKey().library(),
+                    entry.getKey().description(),
+                    entry.getValue()))
+        .sorted(Comparator.comparingLong(ClusterStatus.Unwatched::count).reversed())
+        .toList();
+  }
+}

@@ -1,0 +1,16 @@
+package io.raceproof.controller.raft;
+
+import java.io.IOException;
+
+/**
+ * What a leader needs from its Raft group. Requests throw {@link NoLeaderException} on other nodes.
+ */
+public interface Consensus {
+  String getNodeId();
+
+  /** Returns once a majority has stored {@code command} and this node has applied it. */
+  void submitCommand(byte[] command) throws IOException;
+
+  /** Returns once this node has applied every command committed before the call. */
+  void awaitReadIndex() throws IOException;
+}

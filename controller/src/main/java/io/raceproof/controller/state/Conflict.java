@@ -1,0 +1,86 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Witness;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The names behind a signature's ids, taken from one candidate's traces.
+ *
+ * @param resources contested key first
+ * @param services the services of the conflicting accesses, then those of their root entries
+ * @param lineageId hash of the sites without line numbers, equal across builds; 0 if unknown
+ * @param buildId hash of the build digests of the conflicting accesses
+ */
+public record Conflict(
+    String summary, List<String> resources, List<String> services, long lineageId, long buildId) {
+  private static final int MAX_RESOURCES = 8;
+
+  public static Conflict of(Candidate candidate) {
+    Witness witness = candidate.witness();
+    List<Event> events =
+        Stream.of(witness.first(), witness.second())
+            .flatMap(id -> candidate.findEvent(id).stream())
+            .toList();
+    List<String> resources =
+        events.stream()
+            .flatMap(event -> event.accesses().stream())
+            .map(Access::resource)
+            .sorted(Comparator.comparing(resource -> resource.hashKey() != witness.keyHash()))
+            .map(Resource::key)
+            .distinct()
+            .limit(MAX_RESOURCES)
+            .toList();
+    Stream<Event> rootEntries =
+        events.stream()
+            .flatMap(
+                event ->
+                    candidate
+                        .findTrace(event.position().traceId())
+                        .flatMap(Trace::findRootEntry)
+                        .stream());
+    List<String> services =
+        Stream.concat(events.stream(), rootEntries)
+            .map(event -> event.site().service())
+            .distinct()
+            .toList();
+    String endpoints =
+        events.stream()
+            .map(event -> event.site().service() + " " + event.site().endpoint())
+            .distinct()
+            .collect(Collectors.joining(" and "));
+    String summary =
+        "Conflicting accesses to "
+            + (resources.isEmpty() ? "an unidentified key" : resources.get(0))
+            + (endpoints.isEmpty() ? "" : " in " + endpoints);
+    // Sums make both hashes independent of the order of the accesses.
+    long lineageId =
+        events.size() < 2
+            ? 0
+            : witness.signature().patternId()
+                + events.stream().mapToLong(Conflict::hashLineage).sum();
+    long buildId =
+        events.stream().mapToLong(event -> Hashing.hashText(event.origin().buildDigest())).sum();
+    return new Conflict(summary, resources, services, lineageId, buildId);
+  }
+
+  private static long hashLineage(Event event) {
+    Site site = event.site();
+    String methods =
+        site.frames().stream()
+            .map(frame -> frame.className() + "." + frame.methodName())
+            .collect(Collectors.joining(" "));
+    return Hashing.combineHashes(
+        event.task().rootEndpointId(),
+        Hashing.hashText(site.service() + " " + site.endpoint() + " " + methods));
+  }
+}

@@ -1,0 +1,19 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * A replay that has no verdict yet. A candidate job's id is also the id of its blob.
+ *
+ * @param groupId the id of the signature or, for a {@link Priority#RERUN}, of the report
+ */
+public record Job(
+    long id,
+    String groupId,
+    Priority priority,
+    Witness witness,
+    WitnessClass witnessClass,
+    List<String> services,
+    Instant enqueuedAt) {}

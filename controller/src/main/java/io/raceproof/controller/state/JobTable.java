@@ -1,0 +1,76 @@
+package io.raceproof.controller.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The jobs without a verdict. Leases are not replicated, so a job outlives its worker and its
+ * leader.
+ */
+@Stored
+public final class JobTable {
+  public static final int MAX_JOBS = 4096;
+
+  private final SortedMap<Long, Job> jobs = new TreeMap<>();
+  private final SortedMap<String, List<Long>> jobIdsByGroup = new TreeMap<>();
+  private long lastJobId;
+  private long completedCount;
+
+  /** Returns the jobs, oldest first. */
+  public Collection<Job> listJobs() {
+    return Collections.unmodifiableCollection(jobs.values());
+  }
+
+  public List<Job> listGroupJobs(String groupId) {
+    return jobIdsByGroup.getOrDefault(groupId, List.of()).stream()
+        .flatMap(id -> findJob(id).stream())
+        .toList();
+  }
+
+  public long countClassJobs(String groupId, WitnessClass witnessClass) {
+    return listGroupJobs(groupId).stream()
+        .filter(job -> job.witnessClass().equals(witnessClass))
+        .count();
+  }
+
+  public Optional<Job> findJob(long jobId) {
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  public long getCompletedCount() {
+    return completedCount;
+  }
+
+  /** Ids follow the clock, so a verdict cannot reach another job after the log has lost entries. */
+  long allocateJobId(Instant now) {
+    lastJobId = Math.max(lastJobId + 1, EpochMicros.of(now));
+    return lastJobId;
+  }
+
+  void addJob(Job job) {
+    jobs.put(job.id(), job);
+    jobIdsByGroup.computeIfAbsent(job.groupId(), id -> new ArrayList<>()).add(job.id());
+  }
+
+  void removeJob(Job job) {
+    jobs.remove(job.id());
+    List<Long> groupJobIds = requireNonNull(jobIdsByGroup.get(job.groupId()));
+    groupJobIds.remove(Long.valueOf(job.id()));
+    if (groupJobIds.isEmpty()) {
+      jobIdsByGroup.remove(job.groupId());
+    }
+  }
+
+  void completeJob(Job job) {
+    removeJob(job);
+    completedCount++;
+  }
+}

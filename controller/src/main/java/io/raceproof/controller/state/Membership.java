@@ -1,0 +1,111 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The known nodes, the partition map of the live collectors, and their saved window counts. */
+@Stored
+public final class Membership {
+  /** The key under which the counts of ended incarnations accumulate. */
+  private static final long ENDED_INCARNATIONS = 0;
+
+  private final SortedMap<String, Member> nodes = new TreeMap<>();
+  private final SortedSet<String> drainingIds = new TreeSet<>();
+  private final SortedMap<Long, StateCommand.WindowCounts> windowCounts = new TreeMap<>();
+  private ClusterMap map = ClusterMap.EMPTY;
+
+  public Collection<Member> listNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public Optional<Member> findNode(String nodeId) {
+    return Optional.ofNullable(nodes.get(nodeId));
+  }
+
+  public boolean isDraining(String nodeId) {
+    return drainingIds.contains(nodeId);
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  /** Returns the saved counts by incarnation. Their sum covers every collector that ever ran. */
+  public Map<Long, StateCommand.WindowCounts> getWindowCounts() {
+    return Collections.unmodifiableMap(windowCounts);
+  }
+
+  void registerNode(Member member) {
+    nodes.put(member.id(), member);
+  }
+
+  void removeNode(String nodeId) {
+    nodes.remove(nodeId);
+    drainingIds.remove(nodeId);
+  }
+
+  void addCollector(Member member, long knownEpoch) {
+    if (map.findCollector(member.incarnation()).isPresent() && knownEpoch <= map.epoch()) {
+      return;
+    }
+    registerNode(member);
+    map =
+        new ClusterMap(
+            Math.max(map.epoch(), knownEpoch),
+            map.collectors(),
+            map.partitionOwners(),
+            map.partitionEpochs());
+    List<Member> collectors = new ArrayList<>(map.collectors());
+    collectors.removeIf(collector -> collector.id().equals(member.id()));
+    collectors.add(member);
+    rebalancePartitions(collectors);
+  }
+
+  void expireCollectors(Set<Long> incarnations) {
+    List<Member> collectors = new ArrayList<>(map.collectors());
+    if (collectors.removeIf(collector -> incarnations.contains(collector.incarnation()))) {
+      rebalancePartitions(collectors);
+    }
+  }
+
+  void setDraining(String nodeId, boolean draining) {
+    if (draining ? drainingIds.add(nodeId) : drainingIds.remove(nodeId)) {
+      rebalancePartitions(map.collectors());
+    }
+  }
+
+  void saveWindowCounts(List<StateCommand.WindowCounts> updates) {
+    for (StateCommand.WindowCounts counts : updates) {
+      if (map.findCollector(counts.incarnation()).isPresent()) {
+        windowCounts.put(counts.incarnation(), counts);
+      }
+    }
+  }
+
+  private void rebalancePartitions(List<Member> collectors) {
+    map = map.rebalancePartitions(collectors, drainingIds);
+    long complete = 0;
+    long incomplete = 0;
+    for (StateCommand.WindowCounts counts : List.copyOf(windowCounts.values())) {
+      if (map.findCollector(counts.incarnation()).isEmpty()) {
+        windowCounts.remove(counts.incarnation());
+        complete += counts.complete();
+        incomplete += counts.incomplete();
+      }
+    }
+    windowCounts.put(
+        ENDED_INCARNATIONS,
+        new StateCommand.WindowCounts(ENDED_INCARNATIONS, complete, incomplete));
+  }
+}

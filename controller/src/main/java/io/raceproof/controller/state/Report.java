@@ -1,0 +1,182 @@
+package io.raceproof.controller.state;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One proven root cause, however many signatures show it. */
+@Stored
+public final class Report {
+  private static final int MAX_CONTESTED_KEYS = 64;
+
+  private final String id;
+
+  /** One contested key of each key pattern, so that a suppression must cover all of them. */
+  private final SortedMap<Long, String> contestedKeys = new TreeMap<>();
+
+  private ProofSummary proof;
+  private SortedMap<String, Long> buildFingerprints = new TreeMap<>();
+  private Instant firstSeenAt;
+  private Instant confirmedAt;
+  private long occurrenceCount;
+  private boolean fixed;
+  private boolean announced;
+  private String rerunNote = "";
+  private String lateEvidence = "";
+
+  /** The part of the shown proof that stays on the heap. {@code blobId} names the rest. */
+  public record ProofSummary(
+      long blobId,
+      Witness witness,
+      Diagnosis diagnosis,
+      Evidence evidence,
+      List<String> services,
+      Instant provenAt) {
+    static ProofSummary of(Job job, Proof proof, Instant at) {
+      return new ProofSummary(
+          job.id(), job.witness(), proof.diagnosis(), proof.evidence(), proof.listServices(), at);
+    }
+  }
+
+  @JsonCreator
+  Report(@JsonProperty("id") String id, @JsonProperty("proof") ProofSummary proof) {
+    this.id = id;
+    this.proof = proof;
+    firstSeenAt = proof.provenAt();
+    confirmedAt = proof.provenAt();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public ProofSummary getProof() {
+    return proof;
+  }
+
+  public Collection<String> listContestedKeys() {
+    return Collections.unmodifiableCollection(contestedKeys.values());
+  }
+
+  /** Returns the fingerprints, by service, of the builds on which the schedule last ran. */
+  public Map<String, Long> getBuildFingerprints() {
+    return Collections.unmodifiableMap(buildFingerprints);
+  }
+
+  public boolean isAnnounced() {
+    return announced;
+  }
+
+  public boolean hasLateEvidence() {
+    return !lateEvidence.isEmpty();
+  }
+
+  public Finding toFinding() {
+    String reason =
+        Stream.of(fixed ? "" : "a replay reproduced the harm", rerunNote, lateEvidence)
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("; "));
+    Diagnosis diagnosis = proof.diagnosis();
+    return new Finding(
+        id,
+        fixed ? FindingState.FIXED : FindingState.CONFIRMED,
+        reason,
+        diagnosis.harm(),
+        proof.evidence(),
+        diagnosis.summary(),
+        diagnosis.resources(),
+        proof.services(),
+        List.of(),
+        Math.max(1, occurrenceCount),
+        firstSeenAt,
+        confirmedAt);
+  }
+
+  Instant getConfirmedAt() {
+    return confirmedAt;
+  }
+
+  void addOccurrences(long count, Instant seenAt) {
+    occurrenceCount += count;
+    firstSeenAt = seenAt.isBefore(firstSeenAt) ? seenAt : firstSeenAt;
+  }
+
+  /**
+   * Adds a proof on the given builds. It becomes the shown one if it reopens the report or is the
+   * first that production ran.
+   */
+  void addProof(ProofSummary added, Map<String, Long> fingerprints) {
+    added.diagnosis().resources().stream()
+        .findFirst()
+        .ifPresent(key -> addContestedKey(added.witness().signature().patternId(), key));
+    if (fixed
+        || added.equals(proof)
+        || (proof.evidence() == Evidence.PREDICTED && added.evidence() == Evidence.OBSERVED)) {
+      proof = added;
+      buildFingerprints = new TreeMap<>(fingerprints);
+      lateEvidence = "";
+      markReproduced(added.provenAt());
+    }
+  }
+
+  void mergeReport(Report other) {
+    addOccurrences(other.occurrenceCount, other.firstSeenAt);
+    other.contestedKeys.forEach(this::addContestedKey);
+  }
+
+  void recordRerun(StateCommand.CompleteJob rerun) {
+    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
+    Verdict verdict = rerun.verdict();
+    if (verdict instanceof Verdict.Confirmed) {
+      markReproduced(rerun.at());
+    } else if (verdict instanceof Verdict.Inconclusive) {
+      rerunNote =
+          "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
+    } else {
+      fixed = true;
+      rerunNote = "the catalog's new build is free of the harm: " + verdict.describeReason();
+    }
+  }
+
+  boolean isFixed() {
+    return fixed;
+  }
+
+  void markLateEvidence(String description) {
+    lateEvidence = "the witness's windows became incomplete afterwards: " + description;
+  }
+
+  void markAnnounced() {
+    announced = true;
+  }
+
+  private void markReproduced(Instant at) {
+    rerunNote = fixed ? "reopened after a fix" : "";
+    if (fixed) {
+      fixed = false;
+      announced = false;
+      confirmedAt = at;
+    }
+  }
+
+  private void addContestedKey(long patternId, String key) {
+    if (contestedKeys.size() < MAX_CONTESTED_KEYS) {
+      contestedKeys.putIfAbsent(patternId, key);
+    }
+  }
+}

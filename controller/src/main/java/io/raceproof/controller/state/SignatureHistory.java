@@ -1,0 +1,185 @@
+package io.raceproof.controller.state;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of one signature: its classes' verdicts and, once confirmed, its report. */
+@Stored
+public final class SignatureHistory {
+  /** Per anomaly kind, so that ordinary classes cannot displace anomalous ones. */
+  static final int MAX_CLASSES = 128;
+
+  private static final long OVERFLOW_CLASS_ID = 0;
+  private static final Duration INCOMPLETE_REFRESH_INTERVAL = Duration.ofSeconds(30);
+
+  private final Identity identity;
+  private final List<ClassHistory> classes = new ArrayList<>();
+  private long occurrenceCount;
+  private String refutedReason = "";
+  private String inconclusiveReason = "";
+  private StateCommand.@Nullable MarkIncomplete incomplete;
+  private @Nullable String reportId;
+
+  /** {@code inherited} means that replays of an earlier build refuted the same sites. */
+  record Identity(String id, Conflict conflict, Instant firstSeenAt, boolean inherited) {}
+
+  @JsonCreator
+  SignatureHistory(@JsonProperty("identity") Identity identity) {
+    this.identity = identity;
+  }
+
+  public String getId() {
+    return identity.id();
+  }
+
+  public Optional<Report> findReport(ReportTable reports) {
+    return Optional.ofNullable(reportId).flatMap(reports::findReport);
+  }
+
+  /**
+   * Whether {@code witness} only counts as an occurrence. A new anomaly may still upgrade a
+   * predicted report to observed.
+   */
+  public boolean isProven(Witness witness, ReportTable reports) {
+    return findReport(reports)
+        .filter(
+            report ->
+                report.getProof().evidence() == Evidence.OBSERVED
+                    || witness.anomaly() == Anomaly.NONE
+                    || !getClassHistory(witness).isUntested())
+        .isPresent();
+  }
+
+  public int countTestedClasses() {
+    return classes.size();
+  }
+
+  /** Returns the history of the witness's class. Classes past the cap share one history. */
+  public ClassHistory getClassHistory(Witness witness) {
+    WitnessClass exact = WitnessClass.of(witness);
+    return findClass(exact)
+        .orElseGet(
+            () -> {
+              boolean full =
+                  classes.stream()
+                          .filter(history -> history.witnessClass().anomaly() == witness.anomaly())
+                          .count()
+                      >= MAX_CLASSES;
+              WitnessClass effective =
+                  full ? new WitnessClass(OVERFLOW_CLASS_ID, witness.anomaly()) : exact;
+              return findClass(effective).orElse(ClassHistory.createUntested(effective));
+            });
+  }
+
+  /** Returns the priority of {@code witness}, given whether its class is already in the queue. */
+  public Priority getPriority(Witness witness, boolean classQueued) {
+    ClassHistory history = getClassHistory(witness);
+    boolean first = history.isUntested() && !classQueued;
+    if (history.witnessClass().isAnomalous() && !history.isUsuallyOrdered()) {
+      return first ? Priority.NEW_ANOMALY : Priority.REPEATED_ANOMALY;
+    }
+    return first && !identity.inherited() ? Priority.NEW_CLASS : Priority.RESAMPLE;
+  }
+
+  /** Whether the incomplete {@code witness} would add to what the finding shows. */
+  public boolean shouldShowIncomplete(Witness witness, Instant now) {
+    return getClassHistory(witness).replayCount() == 0
+        && (incomplete == null
+            || witness.anomaly().compareTo(incomplete.witness().anomaly()) < 0
+            || now.isAfter(incomplete.at().plus(INCOMPLETE_REFRESH_INTERVAL)));
+  }
+
+  /** Returns the finding of a signature without a report. {@code jobs} are its queued jobs. */
+  public Finding toFinding(List<Job> jobs) {
+    FindingState state = FindingState.REFUTED;
+    String reason = refutedReason;
+    Conflict conflict = identity.conflict();
+    if (jobs.stream().anyMatch(job -> findClass(job.witnessClass()).isEmpty())) {
+      state = FindingState.PENDING;
+      reason = "waiting for a replay";
+    } else if (classes.stream().anyMatch(ClassHistory::inconclusive)) {
+      state = FindingState.INCONCLUSIVE;
+      reason = inconclusiveReason;
+    } else if (incomplete != null) {
+      state = FindingState.INCOMPLETE;
+      reason = incomplete.reason();
+      conflict = incomplete.conflict();
+    }
+    return new Finding(
+        identity.id(),
+        state,
+        reason,
+        null,
+        null,
+        conflict.summary(),
+        conflict.resources(),
+        conflict.services(),
+        List.of(),
+        Math.max(1, occurrenceCount),
+        identity.firstSeenAt(),
+        null);
+  }
+
+  Identity getIdentity() {
+    return identity;
+  }
+
+  boolean isRefuted() {
+    return reportId == null
+        && !classes.isEmpty()
+        && classes.stream().noneMatch(ClassHistory::inconclusive);
+  }
+
+  void addOccurrences(long count) {
+    occurrenceCount += count;
+  }
+
+  void markIncomplete(StateCommand.MarkIncomplete mark) {
+    incomplete = mark;
+  }
+
+  /** A complete witness of the same class replaces the incomplete one. */
+  void clearIncomplete(Witness witness) {
+    if (incomplete != null
+        && WitnessClass.of(incomplete.witness()).equals(WitnessClass.of(witness))) {
+      incomplete = null;
+    }
+  }
+
+  void recordVerdict(Witness witness, Verdict verdict, Instant at) {
+    ClassHistory history = getClassHistory(witness);
+    classes.remove(history);
+    classes.add(history.withVerdict(verdict, at.toEpochMilli()));
+    if (verdict instanceof Verdict.Inconclusive) {
+      inconclusiveReason = verdict.describeReason();
+    } else if (verdict instanceof Verdict.Refuted
+        || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {
+      refutedReason = verdict.describeReason();
+    }
+  }
+
+  /** Hands this signature's past and future occurrences to {@code report}. */
+  void attachReport(Report report) {
+    reportId = report.getId();
+    report.addOccurrences(occurrenceCount, identity.firstSeenAt());
+    occurrenceCount = 0;
+  }
+
+  private Optional<ClassHistory> findClass(WitnessClass witnessClass) {
+    return classes.stream()
+        .filter(history -> history.witnessClass().equals(witnessClass))
+        .findFirst();
+  }
+}

@@ -1,0 +1,112 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The signatures, least recently submitted first. Past the limits, the oldest ones without a queued
+ * job are evicted, which costs a repeated replay if they occur again.
+ */
+@Stored
+public final class SignatureTable {
+  static final int MAX_SIGNATURES = 50_000;
+  private static final int MAX_TOTAL_CLASSES = 400_000;
+
+  private final Map<String, SignatureHistory> histories = new LinkedHashMap<>();
+
+  /** For each lineage, the signature that was last refuted. */
+  private final SortedMap<Long, String> refutedLineages = new TreeMap<>();
+
+  private int totalClassCount;
+
+  /** Returns the id of the finding that shows {@code signature} until it is confirmed. */
+  public static String getId(Signature signature) {
+    long hash =
+        Hashing.combineHashes(
+            Hashing.combineHashes(signature.patternId(), signature.firstSiteId()),
+            signature.secondSiteId());
+    return "sig-" + HexFormat.of().toHexDigits(hash);
+  }
+
+  public Collection<SignatureHistory> listHistories() {
+    return Collections.unmodifiableCollection(histories.values());
+  }
+
+  public Optional<SignatureHistory> findHistory(String id) {
+    return Optional.ofNullable(histories.get(id));
+  }
+
+  /** Returns the stored history of {@code signature}, or an empty one that is not stored. */
+  public SignatureHistory getHistory(Signature signature) {
+    String id = getId(signature);
+    return findHistory(id)
+        .orElseGet(
+            () ->
+                new SignatureHistory(
+                    new SignatureHistory.Identity(
+                        id, new Conflict("", List.of(), List.of(), 0, 0), Instant.EPOCH, false)));
+  }
+
+  /** Stores the witness's signature if it is new, and makes it the most recent. */
+  SignatureHistory touchSignature(Witness witness, Conflict conflict) {
+    String id = getId(witness.signature());
+    SignatureHistory history = histories.remove(id);
+    if (history == null) {
+      boolean inherited =
+          Optional.ofNullable(refutedLineages.get(conflict.lineageId()))
+              .flatMap(this::findHistory)
+              .filter(
+                  earlier ->
+                      earlier.isRefuted()
+                          && earlier.getIdentity().conflict().buildId() != conflict.buildId())
+              .isPresent();
+      history =
+          new SignatureHistory(
+              new SignatureHistory.Identity(
+                  id, conflict, EpochMicros.toInstant(witness.endMicros()), inherited));
+    }
+    histories.put(id, history);
+    return history;
+  }
+
+  void recordVerdict(SignatureHistory history, Witness witness, Verdict verdict, Instant at) {
+    totalClassCount -= history.countTestedClasses();
+    history.recordVerdict(witness, verdict, at);
+    totalClassCount += history.countTestedClasses();
+    long lineageId = history.getIdentity().conflict().lineageId();
+    if (verdict instanceof Verdict.Refuted && lineageId != 0) {
+      refutedLineages.put(lineageId, history.getId());
+    }
+  }
+
+  void evictSignatures(JobTable jobs) {
+    while (histories.size() > MAX_SIGNATURES || totalClassCount > MAX_TOTAL_CLASSES) {
+      Optional<SignatureHistory> oldest =
+          histories.values().stream()
+              .filter(history -> jobs.listGroupJobs(history.getId()).isEmpty())
+              .findFirst();
+      if (oldest.isEmpty()) {
+        return;
+      }
+      removeSignature(oldest.get());
+    }
+  }
+
+  void removeSignature(SignatureHistory history) {
+    histories.remove(history.getId());
+    refutedLineages.remove(history.getIdentity().conflict().lineageId(), history.getId());
+    totalClassCount -= history.countTestedClasses();
+  }
+}

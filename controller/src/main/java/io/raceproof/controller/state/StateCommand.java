@@ -1,0 +1,100 @@
+package io.raceproof.controller.state;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.ServicePatterns;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A change to the {@link ControllerState}. A command carries every clock reading that it needs, so
+ * that all replicas compute the same state. Its stored form is a version byte followed by JSON.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = StateCommand.RegisterNode.class, name = "register_node"),
+  @JsonSubTypes.Type(value = StateCommand.RemoveNode.class, name = "remove_node"),
+  @JsonSubTypes.Type(value = StateCommand.AddCollector.class, name = "add_collector"),
+  @JsonSubTypes.Type(value = StateCommand.ExpireCollectors.class, name = "expire_collectors"),
+  @JsonSubTypes.Type(value = StateCommand.SetDraining.class, name = "set_draining"),
+  @JsonSubTypes.Type(value = StateCommand.UpdateRoster.class, name = "update_roster"),
+  @JsonSubTypes.Type(value = StateCommand.SaveCoverage.class, name = "save_coverage"),
+  @JsonSubTypes.Type(value = StateCommand.AddOccurrences.class, name = "add_occurrences"),
+  @JsonSubTypes.Type(value = StateCommand.MarkIncomplete.class, name = "mark_incomplete"),
+  @JsonSubTypes.Type(value = StateCommand.EnqueueCandidate.class, name = "enqueue_candidate"),
+  @JsonSubTypes.Type(value = StateCommand.EnqueueReruns.class, name = "enqueue_reruns"),
+  @JsonSubTypes.Type(value = StateCommand.CompleteJob.class, name = "complete_job"),
+  @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
+  @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
+})
+public sealed interface StateCommand {
+  record RegisterNode(Member member) implements StateCommand {}
+
+  record RemoveNode(String nodeId) implements StateCommand {}
+
+  /**
+   * The resulting map's epoch exceeds {@code knownEpoch}, the highest that the collector has seen.
+   */
+  record AddCollector(Member member, long knownEpoch) implements StateCommand {}
+
+  record ExpireCollectors(Set<Long> incarnations) implements StateCommand {}
+
+  record SetDraining(String nodeId, boolean draining) implements StateCommand {}
+
+  record UpdateRoster(
+      List<EmitterRegistration> registrations,
+      List<Retirement> retirements,
+      List<ServicePatterns> patterns)
+      implements StateCommand {}
+
+  /**
+   * Saves the counts that must outlive their collector or emitter, and purges long-retired
+   * emitters.
+   */
+  record SaveCoverage(List<WindowCounts> windows, List<EmitterProgress> retiredEmitters, Instant at)
+      implements StateCommand {}
+
+  record AddOccurrences(List<Occurrences> occurrences) implements StateCommand {}
+
+  record MarkIncomplete(Witness witness, Conflict conflict, String reason, Instant at)
+      implements StateCommand {}
+
+  record EnqueueCandidate(Witness witness, Conflict conflict, Bytes compressedCandidate, Instant at)
+      implements StateCommand {}
+
+  record EnqueueReruns(List<String> reportIds, Instant at) implements StateCommand {}
+
+  /** {@code buildFingerprints} identifies the builds, by service, that produced {@code verdict}. */
+  record CompleteJob(long jobId, Verdict verdict, Map<String, Long> buildFingerprints, Instant at)
+      implements StateCommand {}
+
+  record MarkLateEvidence(String reportId, String description) implements StateCommand {}
+
+  record MarkAnnounced(String reportId) implements StateCommand {}
+
+  /** New occurrences of one signature. */
+  record Occurrences(Signature signature, long count) {}
+
+  /** The decided windows of one collector incarnation. */
+  record WindowCounts(long incarnation, long complete, long incomplete) {}
+
+  default byte[] encode() {
+    byte[] json = Json.encodeValue(this);
+    return ByteBuffer.allocate(1 + json.length)
+        .put(ControllerState.FORMAT_VERSION)
+        .put(json)
+        .array();
+  }
+}

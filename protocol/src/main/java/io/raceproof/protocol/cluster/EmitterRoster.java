@@ -1,0 +1,20 @@
+package io.raceproof.protocol.cluster;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The operator's interface to the emitters that windows wait for. Calls block and may be retried.
+ */
+public interface EmitterRoster {
+  /** Retires the emitters whose emitter id or instance id is {@code id}, and returns their ids. */
+  List<String> retireEmitter(String id) throws IOException;
+
+  /**
+   * Retires the emitters whose instance is not in {@code liveInstanceIds}, and returns their ids.
+   * An emitter that started or sealed after {@code listedAt} is kept.
+   */
+  List<String> syncEmitters(Set<String> liveInstanceIds, Instant listedAt) throws IOException;
+}

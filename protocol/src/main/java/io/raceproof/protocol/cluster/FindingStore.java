@@ -1,0 +1,25 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.finding.FindingPage;
+import io.raceproof.protocol.finding.FindingQuery;
+import java.io.IOException;
+import java.util.List;
+
+/** The controller's interface for findings. Calls block and may be retried. */
+public interface FindingStore {
+  FindingPage listFindings(FindingQuery query) throws IOException;
+
+  /** Throws {@link java.util.NoSuchElementException} if no finding has or had the id. */
+  FindingDetail getFinding(String id) throws IOException;
+
+  /** Throws {@link IllegalArgumentException} if the finding has no proof. */
+  Bundle getBundle(String id) throws IOException;
+
+  /** Returns the confirmed findings that {@link #markAnnounced} has not been called for. */
+  List<Finding> listUnannouncedFindings() throws IOException;
+
+  void markAnnounced(String id) throws IOException;
+}

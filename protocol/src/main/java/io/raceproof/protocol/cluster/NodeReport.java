@@ -1,0 +1,18 @@
+package io.raceproof.protocol.cluster;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every node sends once per second.
+ *
+ * @param sandbox null without the sandbox role
+ */
+public record NodeReport(Member member, long pid, @Nullable Sandbox sandbox) {
+  /**
+   * The state of a sandbox worker.
+   *
+   * @param buildFingerprints for each catalog service, a value that changes with its build
+   */
+  public record Sandbox(String isolation, int slotCount, Map<String, Long> buildFingerprints) {}
+}

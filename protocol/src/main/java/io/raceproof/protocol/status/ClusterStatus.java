@@ -1,0 +1,25 @@
+package io.raceproof.protocol.status;
+
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.finding.FindingState;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The output of {@code status --json}.
+ *
+ * @param alerts conditions under which races can go unreported, one sentence each
+ */
+public record ClusterStatus(
+    EventCounts events,
+    WindowStatus windows,
+    List<NodeStatus> nodes,
+    List<EmitterStatus> emitters,
+    ReplayQueueStatus replayQueue,
+    Map<FindingState, Integer> findings,
+    List<CollectorStatus.HotKey> hotKeys,
+    List<Unwatched> unwatched,
+    List<String> alerts) {
+  /** Operations of one service that the agent could not interpret. */
+  public record Unwatched(String service, String library, String description, long count) {}
+}

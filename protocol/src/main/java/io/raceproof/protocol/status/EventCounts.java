@@ -1,0 +1,67 @@
+package io.raceproof.protocol.status;
+
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The ledger: {@code emitted = acknowledged + buffered + sampledOut + dropped}, and {@code
+ * acknowledged = analyzed + pending}.
+ */
+public record EventCounts(
+    long emitted,
+    long buffered,
+    long acknowledged,
+    long pending,
+    long analyzed,
+    long refused,
+    long sampledOut,
+    long dropped) {
+  public static final EventCounts ZERO = new EventCounts(0, 0, 0, 0, 0, 0, 0, 0);
+
+  public static EventCounts of(EmitterProgress progress) {
+    EmitterLedger ledger = progress.ledger();
+    return new EventCounts(
+        ledger.emitted(),
+        ledger.buffered(),
+        ledger.acknowledged(),
+        ledger.acknowledged() - progress.analyzedEvents(),
+        progress.analyzedEvents(),
+        ledger.refused(),
+        ledger.sampledOut(),
+        ledger.dropped());
+  }
+
+  public EventCounts plus(EventCounts other) {
+    return new EventCounts(
+        emitted + other.emitted,
+        buffered + other.buffered,
+        acknowledged + other.acknowledged,
+        pending + other.pending,
+        analyzed + other.analyzed,
+        refused + other.refused,
+        sampledOut + other.sampledOut,
+        dropped + other.dropped);
+  }
+
+  /** Adds {@code count} acknowledged events that these counts list as buffered or not at all. */
+  public EventCounts plusPending(long count) {
+    long unbuffered = Math.min(count, buffered);
+    return plus(new EventCounts(count - unbuffered, -unbuffered, count, count, 0, 0, 0, 0));
+  }
+
+  /** Returns the counts by their JSON names, in ledger order. */
+  public Map<String, Long> toMap() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("emitted", emitted);
+    counts.put("buffered", buffered);
+    counts.put("acknowledged", acknowledged);
+    counts.put("pending", pending);
+    counts.put("analyzed", analyzed);
+    counts.put("refused", refused);
+    counts.put("sampled_out", sampledOut);
+    counts.put("dropped", dropped);
+    return counts;
+  }
+}
