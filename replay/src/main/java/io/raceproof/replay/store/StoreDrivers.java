@@ -1,12 +1,13 @@
 package io.raceproof.replay.store;
 
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.replay.store.redis.RedisDriver;
 import java.util.List;
 import java.util.Optional;
 
 /** The supported kinds of store. */
 public final class StoreDrivers {
-  private static final List<StoreDriver> DRIVERS = List.of();
+  private static final List<StoreDriver> DRIVERS = List.of(new RedisDriver());
 
   private StoreDrivers() {}
 

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,8 +36,6 @@ public final class StoreSet implements Closeable {
 
   private final StoreEnvironment environment;
   private final Map<ServerKey, PrivateStore> stores = new LinkedHashMap<>();
-  private final Map<ServerKey, ServerKey> catalogByRecorded = new HashMap<>();
-  private final Map<ServerKey, ServerKey> recordedByCatalog = new HashMap<>();
 
   public StoreSet(StoreEnvironment environment) {
     this.environment = environment;
@@ -76,45 +73,12 @@ public final class StoreSet implements Closeable {
   }
 
   private synchronized PrivateStore getStore(StoreAddress address) throws IOException {
-    ServerKey server = resolveServer(address);
-    PrivateStore store = stores.get(server);
+    PrivateStore store = stores.get(ServerKey.of(address));
     if (store == null) {
-      store =
-          getDriver(server.protocol)
-              .startStore(
-                  new StoreAddress(server.protocol, server.host, server.port, address.hostNames()),
-                  environment);
-      stores.put(server, store);
+      store = getDriver(address.protocol()).startStore(address, environment);
+      stores.put(ServerKey.of(address), store);
     }
     return store;
-  }
-
-  /** Returns the port of the server that stands in for {@code hostPort}, starting it if needed. */
-  public int getPort(Protocol protocol, String hostPort) throws IOException {
-    ServerKey server = ServerKey.parseAddress(protocol, hostPort);
-    return getStore(new StoreAddress(protocol, server.host, server.port, Set.of())).getPort();
-  }
-
-  /**
-   * Declares that the server recorded as {@code recordedHostPort} is the one that the catalog's
-   * services reach as {@code catalogHostPort}. Snapshots then report the recorded identity.
-   */
-  public synchronized void addAlias(
-      Protocol protocol, String recordedHostPort, String catalogHostPort) {
-    ServerKey recorded = ServerKey.parseAddress(protocol, recordedHostPort);
-    ServerKey catalog = ServerKey.parseAddress(protocol, catalogHostPort);
-    catalogByRecorded.put(recorded, catalog);
-    recordedByCatalog.put(catalog, recorded);
-  }
-
-  private synchronized ServerKey resolveServer(StoreAddress address) {
-    ServerKey server = ServerKey.of(address);
-    return catalogByRecorded.getOrDefault(server, server);
-  }
-
-  private static Resource relocateKey(Resource key, ServerKey from, ServerKey to) {
-    return new Resource(
-        key.store().replace(from.getAuthority(), to.getAuthority()), key.key(), key.field());
   }
 
   /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
@@ -125,13 +89,8 @@ public final class StoreSet implements Closeable {
 
   public synchronized StoreState snapshotState() throws IOException {
     List<StoreState.Entry> entries = new ArrayList<>();
-    for (Map.Entry<ServerKey, PrivateStore> store : stores.entrySet()) {
-      ServerKey recorded = recordedByCatalog.getOrDefault(store.getKey(), store.getKey());
-      for (StoreState.Entry entry : store.getValue().snapshotEntries()) {
-        entries.add(
-            new StoreState.Entry(
-                relocateKey(entry.key(), store.getKey(), recorded), entry.value()));
-      }
+    for (PrivateStore store : stores.values()) {
+      entries.addAll(store.snapshotEntries());
     }
     entries.sort(
         Comparator.comparing(
@@ -142,9 +101,8 @@ public final class StoreSet implements Closeable {
 
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
-    for (Map.Entry<ServerKey, PrivateStore> store : stores.entrySet()) {
-      ServerKey recorded = recordedByCatalog.getOrDefault(store.getKey(), store.getKey());
-      if (store.getValue().fireExpiry(relocateKey(key, recorded, store.getKey()))) {
+    for (PrivateStore store : stores.values()) {
+      if (store.fireExpiry(key)) {
         return true;
       }
     }
@@ -175,7 +133,7 @@ public final class StoreSet implements Closeable {
         .toList();
   }
 
-  private List<Event> filterByServer(List<Event> events, ServerKey server) {
+  private static List<Event> filterByServer(List<Event> events, ServerKey server) {
     return events.stream()
         .filter(
             event ->
@@ -198,18 +156,6 @@ public final class StoreSet implements Closeable {
   }
 
   private record ServerKey(Protocol protocol, String host, int port) {
-    static ServerKey parseAddress(Protocol protocol, String hostPort) {
-      int colonIndex = hostPort.lastIndexOf(':');
-      return new ServerKey(
-          protocol,
-          hostPort.substring(0, colonIndex),
-          Integer.parseInt(hostPort.substring(colonIndex + 1)));
-    }
-
-    String getAuthority() {
-      return "//" + host + ":" + port;
-    }
-
     static ServerKey of(StoreAddress address) {
       return new ServerKey(address.protocol(), address.host(), address.port());
     }
@@ -220,7 +166,6 @@ public final class StoreSet implements Closeable {
     private final List<Event> recordedEvents;
     private final Predicate<Event> replayed;
     private final Map<ServerKey, Seed> seeds = new LinkedHashMap<>();
-    private Map<ServerKey, ServerKey> aliases = Map.of();
 
     CombinedSeed(List<Event> recordedEvents, Predicate<Event> replayed) {
       this.recordedEvents = recordedEvents;
@@ -250,10 +195,6 @@ public final class StoreSet implements Closeable {
 
     private Map<ServerKey, Seed> deriveSeeds() throws IOException {
       synchronized (StoreSet.this) {
-        if (!aliases.equals(catalogByRecorded)) {
-          aliases = Map.copyOf(catalogByRecorded);
-          seeds.clear();
-        }
         for (Map.Entry<ServerKey, PrivateStore> entry : stores.entrySet()) {
           if (!seeds.containsKey(entry.getKey())) {
             seeds.put(

@@ -1,0 +1,48 @@
+package io.raceproof.protocol.redis;
+
+import io.raceproof.protocol.codec.Bytes;
+import java.util.HexFormat;
+import java.util.stream.Collectors;
+
+/** Renders binary-safe Redis data as text. */
+public final class RedisText {
+  private RedisText() {}
+
+  /** Returns printable UTF-8 as it is, and anything else with {@code \xNN} escapes. */
+  public static String escapeBytes(Bytes bytes) {
+    String text = bytes.toUtf8();
+    if (isPrintable(text)) {
+      return text;
+    }
+    StringBuilder escaped = new StringBuilder();
+    for (byte next : bytes.unwrap()) {
+      if (next >= ' ' && next != '\\') {
+        escaped.append((char) next);
+      } else {
+        escaped.append("\\x").append(HexFormat.of().toHexDigits(next));
+      }
+    }
+    return escaped.toString();
+  }
+
+  public static String describeValue(RedisValue value) {
+    if (value instanceof RedisValue.Array array) {
+      return array.elements().stream()
+          .map(RedisText::describeValue)
+          .collect(Collectors.joining(", ", "[", "]"));
+    }
+    if (value instanceof RedisValue.ErrorReply error) {
+      return "(error) " + error.message();
+    }
+    return value.isNil() ? "(nil)" : escapeBytes(value.asBytes());
+  }
+
+  private static boolean isPrintable(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < ' ' || text.charAt(index) == 0xfffd) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

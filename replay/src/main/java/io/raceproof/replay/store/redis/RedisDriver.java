@@ -1,0 +1,108 @@
+package io.raceproof.replay.store.redis;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.redis.KeyType;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisDelivery;
+import io.raceproof.protocol.redis.RedisIdentity;
+import io.raceproof.protocol.redis.RedisPoll;
+import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.redis.RedisScripts;
+import io.raceproof.protocol.redis.RedisSeedHints;
+import io.raceproof.protocol.redis.RedisText;
+import io.raceproof.protocol.redis.Resp;
+import io.raceproof.replay.store.Expiry;
+import io.raceproof.replay.store.PrivateStore;
+import io.raceproof.replay.store.StoreAddress;
+import io.raceproof.replay.store.StoreDriver;
+import io.raceproof.replay.store.StoreEnvironment;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Replays Redis commands against a private Redis or Valkey server. */
+public final class RedisDriver implements StoreDriver {
+  @Override
+  public Protocol getProtocol() {
+    return Protocol.REDIS;
+  }
+
+  @Override
+  public StoreAddress getAddress(Operation operation) {
+    RedisIdentity identity = RedisIdentity.valueOf(operation.target());
+    String hostName = RedisSeedHints.fromBytes(operation.seedHints()).hostName();
+    return new StoreAddress(
+        Protocol.REDIS,
+        identity.host(),
+        identity.port(),
+        hostName.isEmpty() ? Set.of() : Set.of(hostName));
+  }
+
+  @Override
+  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment)
+      throws IOException {
+    RedisServer server = RedisServer.start(environment.dataDirectory());
+    try {
+      return new RedisStore(address, server, new ScriptRegistry(environment.catalog().values()));
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String describeOperation(Event event) {
+    if (event.kind() == EventKind.ENTRY) {
+      RedisDelivery delivery = RedisDelivery.fromBytes(event.operation().request());
+      return delivery.getMessages().stream()
+          .map(message -> describeMessage(message, delivery.poll().keyType()))
+          .collect(Collectors.joining("; "));
+    }
+    RedisRequest request = RedisRequest.fromBytes(event.operation().request());
+    String commands =
+        request.commands().stream()
+            .map(RedisDriver::describeCommand)
+            .collect(Collectors.joining("; "));
+    return request.transaction() ? "MULTI; " + commands + "; EXEC" : commands;
+  }
+
+  @Override
+  public String describeResult(Event command) {
+    Operation operation = command.operation();
+    if (operation.completion() != Completion.REPLIED) {
+      return "(" + operation.completion().name().toLowerCase(Locale.ROOT) + ")";
+    }
+    return operation.response().isEmpty()
+        ? ""
+        : RedisText.describeValue(Resp.decodeValue(operation.response()));
+  }
+
+  @Override
+  public List<Expiry> findExpiries(List<Event> commands) {
+    return ExpiryFinder.findExpiries(RedisEvent.decodeCommands(commands));
+  }
+
+  private static String describeCommand(RedisCommand command) {
+    int bodyIndex = RedisScripts.findBodyIndex(command);
+    if (bodyIndex < 0) {
+      return command.toString();
+    }
+    String body = command.getArgument(bodyIndex).toUtf8().strip().replaceAll("\\s+", " ");
+    return command.withArgument(bodyIndex, Bytes.ofUtf8('"' + body + '"')).toString();
+  }
+
+  private static String describeMessage(RedisPoll.Message message, KeyType keyType) {
+    String content =
+        keyType == KeyType.STREAM
+            ? RedisText.describeValue(Resp.decodeValue(message.detail()))
+            : RedisText.escapeBytes(message.identity());
+    return "message from " + RedisText.escapeBytes(message.key()) + ": " + content;
+  }
+}
