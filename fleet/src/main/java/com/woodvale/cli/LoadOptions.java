@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 /** The options that determine the traffic. */
 final class LoadOptions {
   private static final int MAX_JOB_SECONDS = 30;
+  private static final boolean HAS_FEW_CORES = Runtime.getRuntime().availableProcessors() <= 4;
 
   @Option(
       names = "--seconds",
@@ -21,14 +22,14 @@ final class LoadOptions {
   @Option(
       names = "--trial-rate",
       paramLabel = "RATE",
-      description = "Trials per second of each flow. Default: 0.5.")
-  double trialRate = 0.5;
+      description = "Trials per second of each flow. Default: 0.5, or 0.15 on up to 4 cores.")
+  double trialRate = HAS_FEW_CORES ? 0.15 : 0.5;
 
   @Option(
       names = "--checkout-rate",
       paramLabel = "RATE",
-      description = "Checkouts per second of the whole fleet. Default: 3.")
-  double checkoutRate = 3;
+      description = "Checkouts per second of the whole fleet. Default: 3, or 1 on up to 4 cores.")
+  double checkoutRate = HAS_FEW_CORES ? 1 : 3;
 
   @Option(
       names = "--hot-rate",

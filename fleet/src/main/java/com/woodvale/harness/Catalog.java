@@ -80,9 +80,13 @@ record Catalog(
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms48m",
                 "-Xmx256m",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                // At parallelism 1, the default on two cores, each sendAsync response starts a
+                // thread.
+                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=2",
                 // Without nodelay, a delayed ACK holds each response body back for 40 ms.
                 "-Dsun.net.httpserver.nodelay=true",
                 // The JDK client does not retry a POST on a pooled connection that the server has

@@ -9,7 +9,6 @@ import com.woodvale.shop.Fulfillment;
 import com.woodvale.shop.Loyalty;
 import com.woodvale.shop.Quotes;
 import com.woodvale.shop.Subscriptions;
-import com.woodvale.util.Document;
 import com.woodvale.util.Http;
 import com.woodvale.util.Threads;
 import java.util.List;
@@ -99,14 +98,15 @@ final class BranchScenarios {
 
   private static void requestBonus(Trial trial) {
     long amount = trial.random().nextInt(10, 400);
-    Document response =
-        trial.call(
-            FRONT,
-            "request",
-            trial
-                .buildSlowRequest(Loyalty.CREDIT_TIMEOUT.toMillis() + SLOW_MILLIS)
-                .with("amount", amount));
-    trial.waitForTasks(response.getLong("attempts"));
+    trial.call(
+        FRONT,
+        "request",
+        trial
+            .buildSlowRequest(Loyalty.CREDIT_TIMEOUT.toMillis() + SLOW_MILLIS)
+            .with("amount", amount));
+    // A timed-out attempt may still be running, or may never have reached the service.
+    Threads.waitUntil(
+        "the bonus is credited", Http.DEFAULT_TIMEOUT, () -> trial.readLong("points") > 0);
     trial.expectEqual("points", trial.readLong("points"), amount);
   }
 

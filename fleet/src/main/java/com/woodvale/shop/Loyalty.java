@@ -35,33 +35,29 @@ public final class Loyalty {
   }
 
   public static Document requestBonusWithRetry(Shop shop, Document request) {
-    if (shop.services().callWithTimeout(BACK, "credit", request, CREDIT_TIMEOUT).isPresent()) {
-      return CREDITED.with("attempts", 1);
+    if (shop.services().callWithTimeout(BACK, "credit", request, CREDIT_TIMEOUT).isEmpty()) {
+      shop.services().call(BACK, "credit", request);
     }
-    shop.services().call(BACK, "credit", request);
-    return CREDITED.with("attempts", 2);
+    return CREDITED;
   }
 
   public static Document creditBonusThenMark(Shop shop, Document request) {
     Key receipt = shop.getKey("receipt", request);
-    Document response = DUPLICATE;
-    if (shop.redis().get(receipt).isEmpty()) {
-      shop.processAttachment(request);
-      response = earnPoints(shop, request);
-      shop.redis().set(receipt, "credited");
+    if (shop.redis().get(receipt).isPresent()) {
+      return DUPLICATE;
     }
-    shop.countFinishedTask(request);
-    return response;
+    shop.processAttachment(request);
+    earnPoints(shop, request);
+    shop.redis().set(receipt, "credited");
+    return CREDITED;
   }
 
   public static Document claimThenCreditBonus(Shop shop, Document request) {
-    Document response = DUPLICATE;
-    if (shop.redis().executeForLong("SETNX", shop.getKey("receipt", request), "credited") == 1) {
-      shop.processAttachment(request);
-      response = earnPoints(shop, request);
+    if (shop.redis().executeForLong("SETNX", shop.getKey("receipt", request), "credited") == 0) {
+      return DUPLICATE;
     }
-    shop.countFinishedTask(request);
-    return response;
+    shop.processAttachment(request);
+    return earnPoints(shop, request);
   }
 
   public static void creditEventThenMark(Shop shop, Document message) {

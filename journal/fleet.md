@@ -1,0 +1,67 @@
+# A fleet whose harm is known without the detector
+
+## Problem
+
+Recall and false reports need ground truth. A label that says "this flow is a bug" is not enough: the race may never fire
+in a run, and a flow labelled correct may be wrong. Either would be charged to the detector.
+
+## Ground truth
+
+| Option | Decision |
+|---|---|
+| Labels only | Rejected, for the reason above |
+| Shared Zipf keys, reconciled at the end | Not built. It gives no time of harm, and two errors can cancel |
+| Services report their own races | Not built. The detector would record those markers |
+| A fresh entity per trial, audited at once | Chosen. Each harm has a time, and a bug and its twins share one check |
+
+The price is that a planted race has a quiet key, which is easier to analyze than a busy one. The two hot rows and the
+checkouts' Zipf counters cover busy keys. Trials write only through services, since a direct write to Redis would be an
+unrecorded change and would rightly make a witness incomplete.
+
+Results of `bin/fleet audit`, with no agent:
+
+| Options | Bugs that did harm | Trials of correct flows | Harms in those |
+|---|---|---|---|
+| `--seed 6 --plain --seconds 40 --trial-rate 3` | 29 of 29 (3,207 harms in 3,362 trials) | 7,922 | 0 |
+| `--seed 7 --seconds 30 --trial-rate 3` | 29 of 29 (1,268 in 2,522) | 5,943 | 0 |
+| `--seed 8 --fixed --twin-copies 0 --seconds 20 --trial-rate 3` | none planted | 1,745 | 0 |
+| Seeds 2-5, `--twin-copies 2 --seconds 15`, on two cores | 116 of 116 | 1,549 | 0 |
+
+## Detecting a replay's call at the gateway
+
+A marker header would depend on the product. Remembering every request takes unbounded memory, and the payment bug
+repeats requests legitimately. Instead a trial opens its reference at the gateway and closes it after the audit, and any
+call to a closed reference is counted. A replay that reached the gateway while its own trial was still open would be
+missed; charging trials are normally much shorter than the time to a replay.
+
+## The fixed build
+
+A run-time flag would leave the jar's digest unchanged. A second source tree would duplicate the twins. So the two jars
+have different entry points, and the fixed one serves each bug's endpoints with a twin. Several twins exist only for this:
+a bundle's seed holds the bug's keys and types, so "use hash fields" cannot be the fix for a cart stored as a string.
+
+## Failures
+
+- The external-lock twin never opened its gateway reference. It spun until the timeout, and the gateway counted 54,072
+  calls as replayed. That accident showed that the counter works.
+- Row 17's audit waited for both attempts of a retried call. On two overloaded cores 9 trials timed out, apparently because
+  the first attempt had expired before it was sent. The audit now waits for the credit.
+- In that run, 0.5 trials per second of 161 flows overloaded two cores before any agent was attached. The default on
+  up to four cores is now 0.15, and a 15 s run of those flows takes 33 CPU-seconds including start-up.
+
+## Cost per hop
+
+Service CPU per checkout hop in microseconds, three consecutive 5 s samples at 40 checkouts per second on two cores. The
+machine was busy, and the pairs ran side by side, not alternately.
+
+| Setting | Warm-up | Samples |
+|---|---|---|
+| C1 only | 10 s | 1,346, 1,222, 1,025 |
+| C1, common pool parallelism 2 (chosen) | 10 s | 1,039, 981, 994 |
+| The same | 90 s | 1,095, 1,168, 1,154 |
+| With C2 | 90 s | 1,050, 1,010, 1,145 |
+| With C2, run alone | 40 s | 1,328, 1,405, 1,394 |
+
+C2 was expected to help clearly. It gained about 6% after 90 s, and cost more while it was compiling, so it stays off.
+Of about 75 profile samples, 56 were in the JDK's HTTP client, 5 in its server and 6 in JSON. At this cost, 30,000 checkouts
+per second need about 940 cores before the agent. The next thing to try is another HTTP client for checkouts.
