@@ -7,11 +7,13 @@ import java.util.List;
  * The part of a batch that completeness and the ledger depend on.
  *
  * @param eventCount the batch's events, weighted by {@link EventKind#eventCount()}
+ * @param precedingEventCount the sum of {@code eventCount} over all earlier batches
  * @param unwatched the operations that the agent could not interpret since the previous batch
  */
 public record BatchHeader(
     BatchId id,
     int eventCount,
+    long precedingEventCount,
     Seal seal,
     List<Gap> gaps,
     EmitterLedger ledger,

@@ -21,6 +21,7 @@ public record Gap(
     BUFFER_FULL,
     OVERSIZED_EVENT,
     HOOK_FAILURE,
-    DISABLED
+    DISABLED,
+    CLOCK_CORRECTED
   }
 }

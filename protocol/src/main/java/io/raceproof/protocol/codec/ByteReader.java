@@ -2,8 +2,11 @@ package io.raceproof.protocol.codec;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Reads what {@link ByteWriter} wrote. Malformed input throws {@link FormatException}, and no
@@ -27,6 +30,14 @@ public final class ByteReader {
   /** Reads one unsigned byte. */
   public int readByte() {
     return array[skipBytes(1)] & 0xff;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    return ByteBuffer.wrap(array).getInt(skipBytes(Integer.BYTES));
   }
 
   public long readLong() {
@@ -70,6 +81,20 @@ public final class ByteReader {
   public Bytes readBytes() {
     int start = skipBytes(readVarInt());
     return Bytes.wrap(Arrays.copyOfRange(array, start, position));
+  }
+
+  /** Returns a reader of the next length-prefixed section, without copying it. */
+  public ByteReader readSection() {
+    int count = readVarInt();
+    return new ByteReader(array, skipBytes(count), count);
+  }
+
+  public <T> List<T> readList(Supplier<T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    for (int count = readCount(); count > 0; count--) {
+      elements.add(elementReader.get());
+    }
+    return List.copyOf(elements);
   }
 
   public String readString() {

@@ -2,6 +2,8 @@ package io.raceproof.protocol.codec;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
 
 /** A growable big-endian output buffer; the inverse of {@link ByteReader}. Not thread-safe. */
 public final class ByteWriter {
@@ -15,6 +17,16 @@ public final class ByteWriter {
   public void writeByte(int value) {
     ensureCapacity(1);
     array[length++] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    ByteBuffer.wrap(array).putInt(length, value);
+    length += Integer.BYTES;
   }
 
   public void writeLong(long value) {
@@ -49,6 +61,18 @@ public final class ByteWriter {
   public void writeBytes(Bytes bytes) {
     writeVarLong(bytes.length());
     writeRaw(bytes.unwrap(), 0, bytes.length());
+  }
+
+  /** Writes the length of what {@code section} holds, then its content. */
+  public void writeSection(ByteWriter section) {
+    writeVarLong(section.length);
+    writeRaw(section.array, 0, section.length);
+  }
+
+  /** Writes the count of {@code elements}, then each of them with {@code elementWriter}. */
+  public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
+    writeVarLong(elements.size());
+    elements.forEach(elementWriter);
   }
 
   public void writeString(String text) {

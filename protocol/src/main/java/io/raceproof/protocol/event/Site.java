@@ -2,6 +2,7 @@ package io.raceproof.protocol.event;
 
 import io.raceproof.protocol.codec.Hashing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The code location of an operation.
@@ -11,6 +12,19 @@ import java.util.List;
  * @param frames application frames, innermost first
  */
 public record Site(long id, String service, String endpoint, List<CodeFrame> frames) {
+  /**
+   * The id stands for all components, so encoders can look a site up without hashing its frames.
+   */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Site site && id == site.id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+
   public static Site of(String service, String endpoint, List<CodeFrame> frames) {
     long id = Hashing.combineHashes(Hashing.hashText(service), Hashing.hashText(endpoint));
     for (CodeFrame frame : frames) {

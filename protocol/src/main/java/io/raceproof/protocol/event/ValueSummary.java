@@ -1,5 +1,10 @@
 package io.raceproof.protocol.event;
 
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
+
 /**
  * A fixed-size summary of a stored value. Equal values have equal summaries.
  *
@@ -10,8 +15,51 @@ public record ValueSummary(Kind kind, int digest, long number) {
   public static final ValueSummary UNKNOWN = new ValueSummary(Kind.UNKNOWN, 0, 0);
   public static final ValueSummary ABSENT = new ValueSummary(Kind.ABSENT, 0, 0);
 
+  private static final Kind[] KINDS = Kind.values();
+  private static final int MAX_DIGIT_COUNT = 18;
+
   public static ValueSummary ofNumber(long number) {
     return new ValueSummary(Kind.NUMBER, 0, number);
+  }
+
+  /** Summarizes a decimal integer of up to 18 digits as a number, and anything else by its hash. */
+  public static ValueSummary of(Bytes value) {
+    byte[] bytes = value.unwrap();
+    int signLength = bytes.length > 1 && bytes[0] == '-' ? 1 : 0;
+    int digitCount = bytes.length - signLength;
+    boolean numeric =
+        digitCount >= 1
+            && digitCount <= MAX_DIGIT_COUNT
+            && (bytes[signLength] != '0' || bytes.length == 1);
+    long number = 0;
+    for (int index = signLength; numeric && index < bytes.length; index++) {
+      numeric = bytes[index] >= '0' && bytes[index] <= '9';
+      number = number * 10 + bytes[index] - '0';
+    }
+    return numeric
+        ? ofNumber(signLength == 0 ? number : -number)
+        : new ValueSummary(Kind.OPAQUE, (int) Hashing.hashBytes(bytes), 0);
+  }
+
+  public static ValueSummary readFrom(ByteReader reader) {
+    Kind kind = reader.readEnum(KINDS);
+    return switch (kind) {
+      case UNKNOWN -> UNKNOWN;
+      case ABSENT -> ABSENT;
+      case NUMBER -> ofNumber(reader.readSignedVarLong());
+      case DOCUMENT -> new ValueSummary(kind, reader.readInt(), reader.readSignedVarLong());
+      case OPAQUE -> new ValueSummary(kind, reader.readInt(), 0);
+    };
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeEnum(kind);
+    if (kind == Kind.DOCUMENT || kind == Kind.OPAQUE) {
+      writer.writeInt(digest);
+    }
+    if (kind == Kind.DOCUMENT || kind == Kind.NUMBER) {
+      writer.writeSignedVarLong(number);
+    }
   }
 
   /** Stored by ordinal. */

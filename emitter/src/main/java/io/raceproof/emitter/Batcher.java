@@ -1,0 +1,98 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.batch.BatchWriter;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.Seal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns buffered events into sealed batches, and keeps the ledger. Confined to the emitter's
+ * thread.
+ */
+final class Batcher {
+  private static final int TARGET_UNCOMPRESSED_BYTES = 1 << 20;
+  private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
+
+  private final BatchWriter writer = new BatchWriter();
+  private final long emitterId;
+  private final EventBuffer buffer;
+  private final Outbox outbox;
+  private @Nullable Seal previousSeal;
+  private long nextSequence;
+  private long batchedEventCount;
+  private long sampledOutEventCount;
+  private long droppedEventCount;
+
+  Batcher(long emitterId, EventBuffer buffer, Outbox outbox) {
+    this.emitterId = emitterId;
+    this.buffer = buffer;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Batches all buffered events. Only the final batch advances the seal, which starts at {@code
+   * emitterStartMicros}.
+   */
+  void sealEvents(long emitterStartMicros, boolean last) {
+    Seal previous =
+        previousSeal == null ? new Seal(emitterStartMicros, List.of(), false) : previousSeal;
+    // In this order, a command that started before the seal is pending, queued or in a gap.
+    long throughMicros = buffer.getClock().readMicros();
+    List<Seal.InFlightAccess> inFlight = buffer.listInFlightAccesses();
+    if (inFlight.size() > (last ? 0 : MAX_IN_FLIGHT_ACCESS_COUNT)) {
+      buffer.recordGap(
+          last ? Gap.Cause.DISABLED : Gap.Cause.OVERSIZED_EVENT,
+          inFlight.stream().mapToLong(Seal.InFlightAccess::startMicros).min().orElseThrow(),
+          throughMicros);
+      inFlight = List.of();
+    }
+    buffer.drainEvents(
+        event -> {
+          if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+            finishBatch(previous);
+          }
+          writer.addEvent(event);
+        });
+    previousSeal = new Seal(throughMicros, inFlight, last);
+    finishBatch(previousSeal);
+  }
+
+  /** Returns the ledger of all events up to the latest batch. */
+  EmitterLedger getLedger() {
+    long acknowledged = outbox.getAcknowledgedEventCount();
+    return new EmitterLedger(
+        batchedEventCount + sampledOutEventCount + droppedEventCount,
+        acknowledged,
+        batchedEventCount - acknowledged,
+        sampledOutEventCount,
+        droppedEventCount,
+        outbox.getRefusedEventCount());
+  }
+
+  private void finishBatch(Seal seal) {
+    List<Gap> gaps = buffer.getGaps().drainGaps();
+    for (Gap gap : gaps) {
+      if (gap.cause() == Gap.Cause.SAMPLED_OUT) {
+        sampledOutEventCount += gap.eventCount();
+      } else {
+        droppedEventCount += gap.eventCount();
+      }
+    }
+    long precedingEventCount = batchedEventCount;
+    batchedEventCount += writer.getEventCount();
+    BatchHeader header =
+        new BatchHeader(
+            new BatchId(emitterId, nextSequence++),
+            writer.getEventCount(),
+            precedingEventCount,
+            seal,
+            gaps,
+            getLedger(),
+            buffer.drainUnwatched());
+    outbox.addBatch(header, writer.finishBatch(header), buffer.getClock().readLocalMicros());
+  }
+}

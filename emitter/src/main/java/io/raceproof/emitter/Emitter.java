@@ -1,0 +1,84 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.clock.HybridClock;
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Sends one process's events to the collectors from a daemon thread. Thread-safe. */
+public final class Emitter implements AutoCloseable {
+  /** The name of every emitter thread starts with this, so that hooks can ignore them. */
+  public static final String THREAD_NAME_PREFIX = "raceproof-emitter-";
+
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 3000;
+
+  private final BlockingQueue<Consumer<EmitterSession>> actions = new LinkedBlockingQueue<>();
+  private final HybridClock clock = HybridClock.createSystemClock();
+  private final Thread thread = createThread("session", this::runSession);
+  private final SocketTransport transport;
+  private final EmitterSession session;
+  private volatile EmitterLedger ledger;
+
+  private Emitter(EmitterSettings settings, Credentials credentials) {
+    transport = new SocketTransport(credentials, clock, actions::add);
+    session = new EmitterSession(settings, credentials.token(), clock, transport);
+    ledger = session.getLedger();
+  }
+
+  /** Returns without waiting for a collector. Throws only if the credentials cannot be read. */
+  public static Emitter start(EmitterSettings settings) throws IOException {
+    Emitter emitter = new Emitter(settings, Credentials.load(settings.credentialsDirectory()));
+    emitter.thread.start();
+    return emitter;
+  }
+
+  static Thread createThread(String name, Runnable body) {
+    Thread thread = new Thread(body, THREAD_NAME_PREFIX + name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  public EventBuffer getBuffer() {
+    return session.getBuffer();
+  }
+
+  /** Returns the ledger of all events up to the latest batch. */
+  public EmitterLedger getLedger() {
+    return ledger;
+  }
+
+  /** Sends the last seal, and waits up to 3 s for all acknowledgements. */
+  @Override
+  public void close() {
+    actions.add(EmitterSession::beginShutdown);
+    try {
+      thread.join(SHUTDOWN_TIMEOUT_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    thread.interrupt();
+  }
+
+  private void runSession() {
+    try (transport) {
+      long nextTickMicros = 0;
+      while (!session.isFinished()) {
+        // Frames go before a due tick, so that a pause of this process does not cause a failover.
+        Consumer<EmitterSession> action =
+            actions.poll(nextTickMicros - clock.readLocalMicros(), TimeUnit.MICROSECONDS);
+        if (action != null) {
+          action.accept(session);
+        } else {
+          nextTickMicros = clock.readLocalMicros() + EmitterSession.TICK_MICROS;
+          session.runTick();
+        }
+        ledger = session.getLedger();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

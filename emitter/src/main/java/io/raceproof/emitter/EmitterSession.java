@@ -1,0 +1,216 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.wire.Frame;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * An emitter's protocol as a single-threaded state machine, which sockets or a simulation drive.
+ *
+ * <p>A connection starts with a clock probe and then a hello, so that no seal or start time is
+ * stated on a clock that was never compared with the cluster's.
+ */
+public final class EmitterSession {
+  /** The longest interval between two calls of {@link #runTick}. */
+  public static final long TICK_MICROS = 50_000;
+
+  private static final long BATCH_INTERVAL_MICROS = 250_000;
+  private static final long FAILOVER_MICROS = 2_000_000;
+  private static final long MAX_HANDSHAKE_MICROS = 16_000_000;
+  private static final long MAX_PROBE_INTERVAL_MICROS = 8_000_000;
+  private static final long MAX_RETRY_MICROS = 10_000_000;
+
+  private enum State {
+    DISCONNECTED,
+    PROBING,
+    GREETING,
+    READY
+  }
+
+  private final EmitterSettings settings;
+  private final String token;
+  private final HybridClock clock;
+  private final Transport transport;
+  private final EventBuffer buffer;
+  private final Outbox outbox = new Outbox();
+  private final Batcher batcher;
+  private final SplittableRandom random;
+  private List<String> addresses;
+  private String address = "";
+  private State state = State.DISCONNECTED;
+  private boolean clockSynchronized;
+  private boolean closing;
+  private boolean lastSealIssued;
+  private int failureCount;
+  private long startMicros;
+  private long stateDeadlineMicros;
+  private long nextBatchMicros;
+  private long nextProbeMicros;
+  private long probeIntervalMicros = TICK_MICROS;
+  private long pausedUntilMicros;
+
+  public EmitterSession(
+      EmitterSettings settings, String token, HybridClock clock, Transport transport) {
+    this.settings = settings;
+    this.token = token;
+    this.clock = clock;
+    this.transport = transport;
+    buffer = new EventBuffer(clock, settings.bufferBytes() / 3);
+    batcher = new Batcher(settings.origin().emitterId(), buffer, outbox);
+    random = new SplittableRandom(settings.origin().emitterId());
+    addresses = settings.collectorAddresses();
+    startMicros = clock.readMicros();
+  }
+
+  /** Returns the buffer, which unlike this class is thread-safe. */
+  public EventBuffer getBuffer() {
+    return buffer;
+  }
+
+  public EmitterLedger getLedger() {
+    return batcher.getLedger();
+  }
+
+  /** Makes the next batch the last. */
+  public void beginShutdown() {
+    closing = true;
+    runTick();
+  }
+
+  /** Whether the last batch and all before it are acknowledged. */
+  public boolean isFinished() {
+    return lastSealIssued && outbox.getStoredBytes() == 0;
+  }
+
+  public void runTick() {
+    long now = clock.readLocalMicros();
+    if (state == State.READY
+        ? outbox.measureWaitMicros(now) > FAILOVER_MICROS
+        : state != State.DISCONNECTED && now >= stateDeadlineMicros) {
+      handleDisconnect();
+    }
+    if (state == State.DISCONNECTED && now >= stateDeadlineMicros) {
+      connectToNextCollector(now);
+    } else if (state == State.READY && now >= nextProbeMicros) {
+      sendProbe();
+    }
+    sealIfDue(now);
+    sendBatches();
+  }
+
+  /** {@code receivedLocalMicros} is the clock's local time at which the frame arrived. */
+  public void handleFrame(Frame frame, long receivedLocalMicros) {
+    if (frame instanceof Frame.Ack ack) {
+      failureCount = 0;
+      outbox.acknowledgeBatch(ack.sequence());
+    } else if (frame instanceof Frame.ClockReply reply) {
+      applyClockReply(reply, receivedLocalMicros);
+    } else if (frame instanceof Frame.Welcome welcome) {
+      state = State.READY;
+      addresses =
+          Stream.concat(
+                  settings.collectorAddresses().stream(), welcome.collectorAddresses().stream())
+              .distinct()
+              .toList();
+    } else if (frame instanceof Frame.Refused refused) {
+      outbox.requeueRefusedBatch(refused.sequence());
+      pausedUntilMicros =
+          receivedLocalMicros
+              + Math.max(
+                  TICK_MICROS, Math.min(MAX_RETRY_MICROS, refused.retryAfterMillis() * 1000));
+    } else if (frame instanceof Frame.Sampling sampling) {
+      buffer.setSampling(sampling);
+    } else {
+      handleDisconnect();
+    }
+    sendBatches();
+  }
+
+  /** Abandons the connection. Every collector is tried once before the retries slow down. */
+  public void handleDisconnect() {
+    transport.closeConnection();
+    outbox.requeueInFlightBatches();
+    state = State.DISCONNECTED;
+    pausedUntilMicros = 0;
+    failureCount++;
+    stateDeadlineMicros =
+        clock.readLocalMicros()
+            + (failureCount < addresses.size()
+                ? 0
+                : random.nextLong(BATCH_INTERVAL_MICROS, 3 * BATCH_INTERVAL_MICROS));
+  }
+
+  private void connectToNextCollector(long now) {
+    // A random first choice spreads a failed collector's emitters; the later ones reach every
+    // address.
+    int currentIndex = addresses.indexOf(address);
+    int distance =
+        failureCount > 1
+            ? 1
+            : 1 + random.nextInt(Math.max(1, addresses.size() - (currentIndex < 0 ? 0 : 1)));
+    address = addresses.get((currentIndex + distance) % addresses.size());
+    state = State.PROBING;
+    stateDeadlineMicros =
+        now
+            + Math.min(
+                MAX_HANDSHAKE_MICROS, FAILOVER_MICROS * (clockSynchronized ? 1 : 1 + failureCount));
+    transport.openConnection(address);
+    sendProbe();
+  }
+
+  private void sendProbe() {
+    long now = clock.readLocalMicros();
+    nextProbeMicros = now + probeIntervalMicros;
+    probeIntervalMicros =
+        Math.min(
+            MAX_PROBE_INTERVAL_MICROS,
+            clockSynchronized ? probeIntervalMicros * 3 / 2 : probeIntervalMicros);
+    transport.sendFrame(new Frame.ClockProbe(now));
+  }
+
+  private void applyClockReply(Frame.ClockReply reply, long receivedLocalMicros) {
+    long correction =
+        clock.applyProbe(reply.sentLocalMicros(), reply.collectorMicros(), receivedLocalMicros);
+    if (!clockSynchronized && Math.abs(correction) > HybridClock.MAX_DRAG_MICROS) {
+      // The events so far would fall into the wrong windows.
+      buffer.drainEvents(event -> buffer.getGaps().addEvent(Gap.Cause.CLOCK_CORRECTED, event));
+      buffer.getGaps().shiftTimes(correction);
+      startMicros += correction;
+      buffer.recordGap(Gap.Cause.CLOCK_CORRECTED, startMicros, clock.readMicros());
+    }
+    clockSynchronized = true;
+    if (state == State.PROBING) {
+      state = State.GREETING;
+      transport.sendFrame(
+          new Frame.Hello(settings.origin(), startMicros, transport.getProbePort(), token));
+    }
+  }
+
+  private void sealIfDue(long now) {
+    boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;
+    // The outbox, the queue and the batches made from one full queue each get a third of the bound.
+    if (clockSynchronized
+        && !lastSealIssued
+        && (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() / 3))) {
+      batcher.sealEvents(startMicros, closing);
+      lastSealIssued = closing;
+      nextBatchMicros = now + BATCH_INTERVAL_MICROS - TICK_MICROS / 2;
+    }
+  }
+
+  private void sendBatches() {
+    long now = clock.readLocalMicros();
+    while (state == State.READY && now >= pausedUntilMicros) {
+      Bytes batch = outbox.takeNextBatch(now);
+      if (batch == null) {
+        return;
+      }
+      transport.sendFrame(new Frame.BatchData(batch));
+    }
+  }
+}

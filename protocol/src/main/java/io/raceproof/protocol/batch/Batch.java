@@ -1,0 +1,120 @@
+package io.raceproof.protocol.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable, self-contained batch of one emitter's events. Each section starts with its length.
+ *
+ * <pre>
+ * 0  format version
+ * 1  CRC32C of everything from offset 5 (int32)
+ * 5  header
+ *    filter section
+ *    access section
+ *    decompressed payload length (varint)
+ *    payload section: one zstd frame of the events' metadata section and their content
+ * </pre>
+ */
+public final class Batch {
+  public static final int FORMAT_VERSION = 1;
+
+  /** The limit on a batch, and on its decompressed payload. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  static final int CHECKSUM_OFFSET = 1;
+  static final int HEADER_OFFSET = 5;
+
+  private final Bytes bytes;
+  private final BatchHeader header;
+  private final LookupFilter filter;
+  private final int accessSectionOffset;
+
+  private Batch(Bytes bytes) {
+    this.bytes = bytes;
+    ByteReader reader = new ByteReader(bytes);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new FormatException(
+          "batch format version " + version + " is not supported; expected " + FORMAT_VERSION);
+    }
+    if (reader.readInt() != computeChecksum(bytes.unwrap())) {
+      throw new FormatException("batch of " + bytes.length() + " bytes fails its checksum");
+    }
+    header = BatchHeaderCodec.readHeader(reader);
+    filter = new LookupFilter(reader.readBytes());
+    accessSectionOffset = reader.position();
+  }
+
+  /** Verifies the checksum and reads the header and filter, or throws {@link FormatException}. */
+  public static Batch decode(Bytes bytes) {
+    return new Batch(bytes);
+  }
+
+  static int computeChecksum(byte[] batch) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(batch, HEADER_OFFSET, batch.length - HEADER_OFFSET);
+    return (int) checksum.getValue();
+  }
+
+  public Bytes bytes() {
+    return bytes;
+  }
+
+  public BatchHeader header() {
+    return header;
+  }
+
+  public LookupFilter filter() {
+    return filter;
+  }
+
+  public void readAccesses(Consumer<AccessRecord> consumer) {
+    AccessCodec codec = new AccessCodec();
+    for (ByteReader section = openAtAccessSection().readSection(); section.remaining() > 0; ) {
+      consumer.accept(codec.readNext(section));
+    }
+  }
+
+  /** Decompresses the payload, which only a trace lookup needs. */
+  public List<Event> decodeEvents() {
+    ByteReader content = new ByteReader(decompressPayload());
+    ByteReader metadata = content.readSection();
+    EventCodec codec = new EventCodec();
+    List<Event> events = new ArrayList<>();
+    while (metadata.remaining() > 0) {
+      events.add(codec.readNext(metadata, content));
+    }
+    return events;
+  }
+
+  private Bytes decompressPayload() {
+    ByteReader reader = openAtAccessSection();
+    reader.skipBytes(reader.readVarInt());
+    int length = reader.readVarInt();
+    if (length > MAX_BYTES) {
+      throw new FormatException(
+          "payload of " + length + " bytes exceeds the limit of " + MAX_BYTES);
+    }
+    try {
+      return Bytes.wrap(Zstd.decompress(reader.readBytes().unwrap(), length));
+    } catch (ZstdException e) {
+      throw new FormatException(
+          "payload of batch " + header.id() + " cannot be decompressed: " + e.getMessage(), e);
+    }
+  }
+
+  private ByteReader openAtAccessSection() {
+    return new ByteReader(
+        bytes.unwrap(), accessSectionOffset, bytes.length() - accessSectionOffset);
+  }
+}

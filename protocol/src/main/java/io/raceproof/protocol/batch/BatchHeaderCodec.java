@@ -1,0 +1,94 @@
+package io.raceproof.protocol.batch;
+
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import java.util.Set;
+
+/** The binary form of a {@link BatchHeader}. */
+public final class BatchHeaderCodec {
+  private BatchHeaderCodec() {}
+
+  public static void writeHeader(ByteWriter writer, BatchHeader header) {
+    writer.writeLong(header.id().emitterId());
+    writer.writeVarLong(header.id().sequence());
+    writer.writeVarLong(header.eventCount());
+    writer.writeVarLong(header.precedingEventCount());
+    long sealMicros = header.seal().throughMicros();
+    writer.writeVarLong(sealMicros);
+    writer.writeList(
+        header.seal().inFlight(),
+        access -> {
+          writer.writeLong(access.keyHash());
+          writer.writeSignedVarLong(sealMicros - access.startMicros());
+        });
+    writer.writeBoolean(header.seal().last());
+    writer.writeList(
+        header.gaps(),
+        gap -> {
+          writer.writeEnum(gap.cause());
+          writer.writeVarLong(gap.startMicros());
+          writer.writeVarLong(gap.endMicros());
+          writer.writeVarLong(gap.eventCount());
+          writer.writeList(gap.patternIds().stream().sorted().toList(), writer::writeLong);
+          writer.writeBoolean(gap.allPatterns());
+        });
+    EmitterLedger ledger = header.ledger();
+    for (long count :
+        new long[] {
+          ledger.emitted(),
+          ledger.acknowledged(),
+          ledger.buffered(),
+          ledger.sampledOut(),
+          ledger.dropped(),
+          ledger.refused()
+        }) {
+      writer.writeVarLong(count);
+    }
+    writer.writeList(
+        header.unwatched(),
+        operation -> {
+          writer.writeString(operation.library());
+          writer.writeString(operation.description());
+          writer.writeVarLong(operation.count());
+        });
+  }
+
+  public static BatchHeader readHeader(ByteReader reader) {
+    return new BatchHeader(
+        new BatchId(reader.readLong(), reader.readVarLong()),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        readSeal(reader),
+        reader.readList(
+            () ->
+                new Gap(
+                    reader.readEnum(Gap.Cause.values()),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    Set.copyOf(reader.readList(reader::readLong)),
+                    reader.readBoolean())),
+        new EmitterLedger(
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong()),
+        reader.readList(
+            () ->
+                new UnwatchedOperation(
+                    reader.readString(), reader.readString(), reader.readVarLong())));
+  }
+
+  private static Seal readSeal(ByteReader reader) {
+    long sealMicros = reader.readVarLong();
+    return new Seal(
+        sealMicros,
+        reader.readList(
+            () ->
+                new Seal.InFlightAccess(
+                    reader.readLong(), sealMicros - reader.readSignedVarLong())),
+        reader.readBoolean());
+  }
+}

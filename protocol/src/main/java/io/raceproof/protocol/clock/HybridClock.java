@@ -1,0 +1,102 @@
+package io.raceproof.protocol.clock;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Cluster time in microseconds: a local clock, corrected by probes of the collectors and advanced
+ * by the times in incoming messages. It never decreases after its first probe. Thread-safe.
+ */
+public final class HybridClock {
+  /** How far ahead of the corrected local clock a peer's message may move this clock. */
+  public static final long MAX_DRAG_MICROS = 100_000;
+
+  private static final int UNSYNCHRONIZED_UNCERTAINTY_MICROS = 100_000;
+  private static final long MAX_DRIFT_PARTS_PER_MILLION = 50;
+
+  private final LongSupplier localMicros;
+  private final AtomicLong latestMicros = new AtomicLong();
+  private volatile long offsetMicros;
+  private volatile int uncertaintyMicros = UNSYNCHRONIZED_UNCERTAINTY_MICROS;
+  private long lastProbeMicros;
+
+  /** {@code localMicros} must be monotonic, and near the time since the epoch. */
+  public HybridClock(LongSupplier localMicros) {
+    this.localMicros = localMicros;
+  }
+
+  /**
+   * Reads the wall clock once and the monotonic clock from then on, so that jumps have no effect.
+   */
+  public static HybridClock createSystemClock() {
+    long epochOffset = Long.MIN_VALUE;
+    // A preemption between the two readings can only lower their difference.
+    for (int attempt = 0; attempt < 5; attempt++) {
+      Instant now = Instant.now();
+      epochOffset =
+          Math.max(
+              epochOffset,
+              -System.nanoTime() / 1000 + ChronoUnit.MICROS.between(Instant.EPOCH, now));
+    }
+    long offset = epochOffset;
+    return new HybridClock(() -> offset + System.nanoTime() / 1000);
+  }
+
+  /** Returns the uncorrected monotonic time, for timeouts and probes. */
+  public long readLocalMicros() {
+    return localMicros.getAsLong();
+  }
+
+  public long readMicros() {
+    return latestMicros.accumulateAndGet(
+        readLocalMicros() + offsetMicros, (latest, now) -> Math.max(latest + 1, now));
+  }
+
+  public void observePeer(long peerMicros) {
+    latestMicros.accumulateAndGet(
+        Math.min(peerMicros, readLocalMicros() + offsetMicros + MAX_DRAG_MICROS), Math::max);
+  }
+
+  public int getUncertaintyMicros() {
+    return uncertaintyMicros;
+  }
+
+  /**
+   * Applies the smallest correction that a probe proves necessary, so that processes which share a
+   * correct clock keep their exact order.
+   *
+   * @return the correction
+   */
+  public synchronized long applyProbe(
+      long sentLocalMicros, long collectorMicros, long receivedLocalMicros) {
+    long minOffset = collectorMicros - receivedLocalMicros;
+    long maxOffset = collectorMicros - sentLocalMicros;
+    long previousOffset = offsetMicros;
+    long correction = Math.max(minOffset, Math.min(maxOffset, previousOffset)) - previousOffset;
+    boolean first = lastProbeMicros == 0;
+    if (!first) {
+      // One collector with a wrong clock must not move an emitter far.
+      correction = Math.max(-MAX_DRAG_MICROS, Math.min(MAX_DRAG_MICROS, correction));
+    }
+    long offset = previousOffset + correction;
+    offsetMicros = offset;
+    if (first && correction < -MAX_DRAG_MICROS) {
+      latestMicros.set(0);
+    }
+    long bound = Math.max(maxOffset - offset, offset - minOffset);
+    if (!first && correction == 0) {
+      bound =
+          Math.min(
+              bound,
+              uncertaintyMicros
+                  + (receivedLocalMicros - lastProbeMicros)
+                      * MAX_DRIFT_PARTS_PER_MILLION
+                      / 1_000_000);
+    }
+    uncertaintyMicros = (int) Math.min(Integer.MAX_VALUE, bound);
+    lastProbeMicros = receivedLocalMicros;
+    return correction;
+  }
+}

@@ -1,0 +1,171 @@
+package io.raceproof.protocol.event;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Dictionary;
+
+/**
+ * The binary form of a sequence of events. Origins, sites and store names are written once and then
+ * referred to by index; times are differences. One instance encodes or decodes one sequence. Not
+ * thread-safe.
+ */
+public final class EventCodec {
+  private static final EventKind[] KINDS = EventKind.values();
+  private static final Protocol[] PROTOCOLS = Protocol.values();
+  private static final Completion[] COMPLETIONS = Completion.values();
+  private static final AccessType[] ACCESS_TYPES = AccessType.values();
+
+  private final Dictionary<Origin> origins =
+      new Dictionary<>(EventCodec::writeOrigin, EventCodec::readOrigin);
+  private final Dictionary<String> names =
+      new Dictionary<>(ByteWriter::writeString, ByteReader::readString);
+  private final Dictionary<Site> sites = new Dictionary<>(this::writeSite, this::readSite);
+  private final Dictionary<Long> traceIds =
+      new Dictionary<>(ByteWriter::writeLong, ByteReader::readLong);
+  private final Dictionary<TaskState> taskStates =
+      new Dictionary<>(EventCodec::writeTaskState, EventCodec::readTaskState);
+  private long previousStartMicros;
+
+  /** Writes one self-contained event. */
+  public static void writeEvent(ByteWriter writer, Event event) {
+    new EventCodec().writeNext(writer, writer, event);
+  }
+
+  public static Event readEvent(ByteReader reader) {
+    return new EventCodec().readNext(reader, reader);
+  }
+
+  public static void writeOrigin(ByteWriter writer, Origin origin) {
+    writer.writeLong(origin.emitterId());
+    writer.writeString(origin.service());
+    writer.writeString(origin.instanceId());
+    writer.writeString(origin.buildDigest());
+  }
+
+  public static Origin readOrigin(ByteReader reader) {
+    return new Origin(
+        reader.readLong(), reader.readString(), reader.readString(), reader.readString());
+  }
+
+  /**
+   * Writes keys and exchanged bytes to {@code content} and all else to {@code metadata}; they
+   * compress better apart.
+   */
+  public void writeNext(ByteWriter metadata, ByteWriter content, Event event) {
+    metadata.writeEnum(event.kind());
+    origins.writeValue(metadata, event.origin());
+    sites.writeValue(metadata, event.site());
+    writePosition(metadata, event.position());
+    taskStates.writeValue(metadata, event.task());
+    Operation operation = event.operation();
+    metadata.writeEnum(operation.protocol());
+    names.writeValue(metadata, operation.target());
+    content.writeBytes(operation.request());
+    content.writeBytes(operation.response());
+    metadata.writeEnum(operation.completion());
+    content.writeBytes(operation.seedHints());
+    metadata.writeVarLong(event.accesses().size());
+    for (Access access : event.accesses()) {
+      names.writeValue(metadata, access.resource().store());
+      content.writeString(access.resource().key());
+      content.writeString(access.resource().field());
+      metadata.writeEnum(access.type());
+      access.before().writeTo(metadata);
+      access.after().writeTo(metadata);
+    }
+    metadata.writeList(
+        event.messages(),
+        link -> {
+          metadata.writeLong(link.messageId());
+          metadata.writeLong(link.orderingKey());
+        });
+  }
+
+  public Event readNext(ByteReader metadata, ByteReader content) {
+    return new Event(
+        metadata.readEnum(KINDS),
+        origins.readValue(metadata),
+        sites.readValue(metadata),
+        readPosition(metadata),
+        taskStates.readValue(metadata),
+        new Operation(
+            metadata.readEnum(PROTOCOLS),
+            names.readValue(metadata),
+            content.readBytes(),
+            content.readBytes(),
+            metadata.readEnum(COMPLETIONS),
+            content.readBytes()),
+        metadata.readList(
+            () ->
+                new Access(
+                    new Resource(
+                        names.readValue(metadata), content.readString(), content.readString()),
+                    metadata.readEnum(ACCESS_TYPES),
+                    ValueSummary.readFrom(metadata),
+                    ValueSummary.readFrom(metadata))),
+        metadata.readList(() -> new MessageLink(metadata.readLong(), metadata.readLong())));
+  }
+
+  private void writePosition(ByteWriter writer, Position position) {
+    traceIds.writeValue(writer, position.traceId());
+    position.label().writeTo(writer);
+    writer.writeSignedVarLong(position.startMicros() - previousStartMicros);
+    writer.writeSignedVarLong(position.startMicros() - position.traceStartMicros());
+    writer.writeSignedVarLong(position.endMicros() - position.startMicros());
+    previousStartMicros = position.startMicros();
+  }
+
+  private Position readPosition(ByteReader reader) {
+    long traceId = traceIds.readValue(reader);
+    Label label = Label.readFrom(reader);
+    long start = previousStartMicros + reader.readSignedVarLong();
+    previousStartMicros = start;
+    return new Position(
+        traceId,
+        label,
+        start - reader.readSignedVarLong(),
+        start,
+        start + reader.readSignedVarLong());
+  }
+
+  private void writeSite(ByteWriter writer, Site site) {
+    writer.writeLong(site.id());
+    names.writeValue(writer, site.service());
+    names.writeValue(writer, site.endpoint());
+    writer.writeList(
+        site.frames(),
+        frame -> {
+          names.writeValue(writer, frame.className());
+          names.writeValue(writer, frame.methodName());
+          names.writeValue(writer, frame.fileName());
+          writer.writeSignedVarLong(frame.line());
+        });
+  }
+
+  private Site readSite(ByteReader reader) {
+    return new Site(
+        reader.readLong(),
+        names.readValue(reader),
+        names.readValue(reader),
+        reader.readList(
+            () ->
+                new CodeFrame(
+                    names.readValue(reader),
+                    names.readValue(reader),
+                    names.readValue(reader),
+                    (int) reader.readSignedVarLong())));
+  }
+
+  private static void writeTaskState(ByteWriter writer, TaskState task) {
+    writer.writeInt(task.rootEndpointId());
+    writer.writeBoolean(task.detached());
+    writer.writeInt(task.lockDigest());
+    writer.writeVarLong(task.clockUncertaintyMicros());
+  }
+
+  private static TaskState readTaskState(ByteReader reader) {
+    return new TaskState(
+        reader.readInt(), reader.readBoolean(), reader.readInt(), reader.readVarInt());
+  }
+}

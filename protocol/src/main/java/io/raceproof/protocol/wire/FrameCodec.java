@@ -1,0 +1,126 @@
+package io.raceproof.protocol.wire;
+
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.EventCodec;
+import java.nio.ByteBuffer;
+
+/**
+ * The bytes of a {@link Frame}. Type codes from 32 are left to the messages between collectors.
+ *
+ * <pre>
+ * 0  length of everything from offset 4 (int32)
+ * 4  type code
+ * 5  fields; a hello starts with the protocol version
+ * </pre>
+ */
+public final class FrameCodec {
+  public static final int PROTOCOL_VERSION = 1;
+  public static final int LENGTH_BYTES = Integer.BYTES;
+  public static final int MAX_BODY_BYTES = Batch.MAX_BYTES + 16;
+
+  private static final int HELLO = 1;
+  private static final int WELCOME = 2;
+  private static final int CLOCK_PROBE = 3;
+  private static final int CLOCK_REPLY = 4;
+  private static final int BATCH_DATA = 5;
+  private static final int ACK = 6;
+  private static final int REFUSED = 7;
+  private static final int SAMPLING = 8;
+  private static final int REJECTED = 9;
+
+  private FrameCodec() {}
+
+  /** Returns the frame with its length prefix. */
+  public static ByteBuffer encodeFrame(Frame frame) {
+    ByteWriter writer =
+        new ByteWriter(32 + (frame instanceof Frame.BatchData data ? data.batch().length() : 0));
+    writer.writeInt(0);
+    writeBody(writer, frame);
+    return ByteBuffer.wrap(writer.array(), 0, writer.length())
+        .putInt(0, writer.length() - LENGTH_BYTES);
+  }
+
+  /**
+   * Returns {@code length}, a frame's prefix, or throws {@link FormatException} if it is out of
+   * range.
+   */
+  public static int checkLength(int length) {
+    if (length < 1 || length > MAX_BODY_BYTES) {
+      throw new FormatException(
+          "frame length " + length + " is not between 1 and " + MAX_BODY_BYTES);
+    }
+    return length;
+  }
+
+  /** Decodes the bytes after the length prefix. */
+  public static Frame decodeBody(ByteReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case HELLO -> readHello(reader);
+      case WELCOME -> new Frame.Welcome(reader.readList(reader::readString));
+      case CLOCK_PROBE -> new Frame.ClockProbe(reader.readLong());
+      case CLOCK_REPLY -> new Frame.ClockReply(reader.readLong(), reader.readLong());
+      case BATCH_DATA -> new Frame.BatchData(reader.readBytes());
+      case ACK -> new Frame.Ack(reader.readVarLong());
+      case REFUSED ->
+          new Frame.Refused(reader.readVarLong(), reader.readVarInt(), reader.readString());
+      case SAMPLING ->
+          new Frame.Sampling(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+      case REJECTED -> new Frame.Rejected(reader.readString());
+      default -> throw new FormatException("unknown frame type " + type);
+    };
+  }
+
+  private static Frame.Hello readHello(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != PROTOCOL_VERSION) {
+      throw new FormatException(
+          "protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
+    }
+    return new Frame.Hello(
+        EventCodec.readOrigin(reader), reader.readLong(), reader.readVarInt(), reader.readString());
+  }
+
+  private static void writeBody(ByteWriter writer, Frame frame) {
+    if (frame instanceof Frame.Hello hello) {
+      writer.writeByte(HELLO);
+      writer.writeByte(PROTOCOL_VERSION);
+      EventCodec.writeOrigin(writer, hello.origin());
+      writer.writeLong(hello.startMicros());
+      writer.writeVarLong(hello.probePort());
+      writer.writeString(hello.token());
+    } else if (frame instanceof Frame.Welcome welcome) {
+      writer.writeByte(WELCOME);
+      writer.writeList(welcome.collectorAddresses(), writer::writeString);
+    } else if (frame instanceof Frame.ClockProbe probe) {
+      writer.writeByte(CLOCK_PROBE);
+      writer.writeLong(probe.sentLocalMicros());
+    } else if (frame instanceof Frame.ClockReply reply) {
+      writer.writeByte(CLOCK_REPLY);
+      writer.writeLong(reply.sentLocalMicros());
+      writer.writeLong(reply.collectorMicros());
+    } else if (frame instanceof Frame.BatchData data) {
+      writer.writeByte(BATCH_DATA);
+      writer.writeBytes(data.batch());
+    } else if (frame instanceof Frame.Ack ack) {
+      writer.writeByte(ACK);
+      writer.writeVarLong(ack.sequence());
+    } else if (frame instanceof Frame.Refused refused) {
+      writer.writeByte(REFUSED);
+      writer.writeVarLong(refused.sequence());
+      writer.writeVarLong(refused.retryAfterMillis());
+      writer.writeString(refused.reason());
+    } else if (frame instanceof Frame.Sampling sampling) {
+      writer.writeByte(SAMPLING);
+      writer.writeVarLong(sampling.untilMicros());
+      writer.writeVarLong(sampling.sliceMicros());
+      writer.writeVarLong(sampling.period());
+    } else {
+      writer.writeByte(REJECTED);
+      writer.writeString(((Frame.Rejected) frame).reason());
+    }
+  }
+}
