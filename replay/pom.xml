@@ -16,5 +16,10 @@
       <groupId>io.raceproof</groupId>
       <artifactId>raceproof-analysis</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.cel</groupId>
+      <artifactId>cel</artifactId>
+      <version>0.15.0</version>
+    </dependency>
   </dependencies>
 </project>

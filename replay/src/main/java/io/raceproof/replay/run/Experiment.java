@@ -1,6 +1,6 @@
 package io.raceproof.replay.run;
 
-import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
 
 /**
@@ -15,7 +15,7 @@ import java.util.List;
  *     independent actors, parallel branches and retries
  * @param suspect a run that production could perform. It may be serial if it reverses {@code
  *     issueOrder} or an invariant uses {@code previous}
- * @param recordedTraces the candidate's production traces
+ * @param patternUsages how the fleet uses the key patterns of the candidate's traces
  */
 public record Experiment(
     StoreState seed,
@@ -23,4 +23,4 @@ public record Experiment(
     List<Run> serialRuns,
     List<Integer> issueOrder,
     Run suspect,
-    List<Trace> recordedTraces) {}
+    List<PatternUsage> patternUsages) {}

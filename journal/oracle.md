@@ -1,0 +1,47 @@
+# The harm oracle
+
+## Problem
+
+A replay yields a suspect run and reference runs. Something must decide whether their difference is a bug. The starting design had
+tried two answers on models: "differs from every serial order" falsely reported 13 of 19 correct patterns, and six named harms found
+35 of 42 bugs with 1 false report in 47. The second missed duplicate rows, winners that are never stored, stale totals and stale mirrors.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare whole keys | Cannot say which part of a document differs. One timestamp or retry count makes the whole key novel. Not built |
+| Detect dependency cycles, as a serializability checker does | Needs no values, but a cache stampede and an idempotent double submit have the same cycle as a lost update. Not built |
+| Flatten outcomes to cells, and ask of each cell which run explains it | Chosen |
+
+A cell is a JSON leaf, a hash field, an element of a multiset or a distinct effect. Two notions carry most rules:
+
+- A **novel** cell has a value that it has in no reference (stock of -1, a balance credited twice).
+- An actor's **gain** is a cell that ends as if the actor had gone first, and differs when it goes second. If both actors keep a gain, no
+  serial order explains the outcome. A last-writer-wins cell is never a gain, because it belongs to whoever goes second. That removed
+  the need for any special case for presence keys and "last order" keys.
+
+Write skew, a coupon used twice, pay against cancel and a line added after closing all reduce to two gains. The one correct pattern with
+two gains is the idempotent transition in which each actor also notes that it was the one (`paid_via`, `webhook_at`). `Transition`
+separates it: the actors agree on a change, contradict each other nowhere, and do not both receive the same kind of cell.
+
+## Guesses that were dropped before they were built
+
+- *Mask every long token with letters and digits.* It would erase base64 values and stock counts of ten digits, and hide their lost
+  updates. A token is masked only if it is a UUID, a time near the run's clock, or a rendering of a random value that the run consumed.
+- *Mask every timestamp to one placeholder.* It would hide a lost extension of a subscription. Times keep a resolution of 27 minutes.
+- *An actor that lost a claim is aware.* `SISMEMBER`, credit, `SADD` loses the `SADD` and ignores that. Such an actor is unaware if it
+  writes exactly what it writes alone.
+- *Copies are keys that agree in the seed.* A blindly written key has no known seed, and one user ordering twice from one shop makes
+  the two "last order" keys agree. Copies must also be named after the same request parameters.
+- *Tell a dead-letter queue from a retry queue by its name.* Names are no principle. The collectors report whether anything in the
+  fleet consumes the pattern.
+
+## Model results
+
+`HarmOracleTest` judges every interleaving of 65 model scenarios in about 6 s. They were written with the rules in view, so they are
+regression tests and no score. The first run failed 4:
+
+- Three misses had one cause: a read and a write on one source line have one site, so the write looked like a retry of the read.
+- One false report: the duplicate-effect rule rightly declined a borrowed acceptance, and the stale-check rule then reported the same
+  surplus call as a novel cell. Surplus calls now belong to the first rule alone.

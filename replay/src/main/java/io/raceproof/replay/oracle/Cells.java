@@ -1,0 +1,109 @@
+package io.raceproof.replay.oracle;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.run.StoredValue;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A masked outcome as a map from cell to value. Lists and JSON arrays are multisets: an element is
+ * a cell, and its count is the value. So are records whose names are masked.
+ */
+final class Cells {
+  private static final String ABSENT = "<absent>";
+
+  private final Map<Cell, String> values = new LinkedHashMap<>();
+  private final ValueMask mask;
+
+  Cells(StoreState state, List<OutsideCall> effects, ValueMask mask) {
+    this.mask = mask;
+    for (StoreState.Entry entry : state.entries()) {
+      for (StoredValue.Element element : entry.value().elements()) {
+        Resource resource =
+            mask.maskResource(
+                new Resource(entry.key().store(), entry.key().key(), element.name().toUtf8()));
+        String text = Text.decodeBytes(element.value());
+        if (entry.value().shape() == StoredValue.Shape.SEQUENCE) {
+          countElement(resource, "", text);
+        } else {
+          Text.parseDocument(text)
+              .ifPresentOrElse(
+                  document -> addNode(resource, "", document), () -> addLeaf(resource, "", text));
+        }
+      }
+    }
+    for (OutsideCall effect : effects) {
+      countElement(
+          new Resource(Cell.EFFECT_STORE, mask.maskText(effect.getAddress()), ""),
+          "",
+          effect.describeArguments());
+    }
+  }
+
+  /** Returns the value of {@code cell}, or a fixed placeholder if it is absent. */
+  String getValue(Cell cell) {
+    return values.getOrDefault(cell, ABSENT);
+  }
+
+  boolean contains(Cell cell) {
+    return values.containsKey(cell);
+  }
+
+  boolean agreesOn(Cell cell, Cells other) {
+    return getValue(cell).equals(other.getValue(cell));
+  }
+
+  Stream<Cell> streamCells() {
+    return values.keySet().stream();
+  }
+
+  Stream<Cell> streamDifferences(Cells other) {
+    return Stream.concat(streamCells(), other.streamCells())
+        .distinct()
+        .filter(cell -> !agreesOn(cell, other));
+  }
+
+  private void addNode(Resource resource, String path, JsonNode node) {
+    if (node.isObject()) {
+      node.properties()
+          .forEach(
+              property ->
+                  addNode(
+                      resource,
+                      path + "." + mask.maskText(property.getKey()),
+                      property.getValue()));
+    } else if (node.isArray()) {
+      node.forEach(element -> countElement(resource, path, element.toString()));
+    } else if (!node.isNull()) {
+      addLeaf(resource, path, node.asText());
+    }
+  }
+
+  private void addLeaf(Resource resource, String path, String text) {
+    if (ValueMask.containsPlaceholder(resource.key() + resource.field() + path)) {
+      countElement(resource, path, text);
+    } else {
+      values.put(new Cell(resource, path, false), mask.maskText(text));
+    }
+  }
+
+  private void countElement(Resource resource, String path, String text) {
+    // The iteration order of a map, and so of a JSON object's fields, differs between processes.
+    String content =
+        Text.parseDocument(text).isEmpty()
+            ? mask.maskText(text)
+            : Text.parseFields(text).stream()
+                .map(field -> mask.maskText(field.name() + "=" + field.value()))
+                .sorted()
+                .collect(Collectors.joining(","));
+    values.merge(
+        new Cell(resource, path + "[" + content + "]", true),
+        "1",
+        (count, one) -> Integer.toString(Integer.parseInt(count) + 1));
+  }
+}

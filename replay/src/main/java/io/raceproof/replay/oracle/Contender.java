@@ -1,0 +1,83 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.http.RecordedRequest;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An actor that was unaware of another in the suspect run, beside what it does when it follows that
+ * other.
+ *
+ * @param baseline the run without the other actor, in which it acts as in the suspect run
+ * @param after the same run with the other actor just before it
+ * @param gains the cells that it only gets by going first
+ * @param promisedSuccess whether its response claims a change that it refuses when it follows
+ */
+record Contender(
+    int actor,
+    MaskedRun baseline,
+    MaskedRun after,
+    Behavior leading,
+    Behavior following,
+    List<Cell> gains,
+    boolean promisedSuccess) {
+  static Optional<Contender> find(Comparison comparison, int actor, int other) {
+    Awareness awareness = comparison.awareness();
+    return awareness
+        .findBaseline(actor, other)
+        .flatMap(
+            baseline ->
+                comparison
+                    .findRunAfter(actor, other)
+                    .map(
+                        after -> {
+                          Behavior leading = awareness.getBehavior(baseline, actor);
+                          Behavior following = awareness.getBehavior(after, actor);
+                          boolean promisedSuccess =
+                              !awareness.wasRefused(actor)
+                                  && !leading.responseClasses().equals(following.responseClasses())
+                                  && !following.actions().containsAll(leading.actions())
+                                  && baseline.listAnswers(actor).stream()
+                                      .anyMatch(
+                                          answer ->
+                                              !Responses.hasSafeMethod(
+                                                  RecordedRequest.decode(answer.request())));
+                          return new Contender(
+                              actor,
+                              baseline,
+                              after,
+                              leading,
+                              following,
+                              comparison.listGains(actor, other),
+                              promisedSuccess);
+                        }));
+  }
+
+  boolean hasGain() {
+    return promisedSuccess || !gains.isEmpty();
+  }
+
+  /** Whether following changes what the actor does, and not merely the data that it copies. */
+  boolean decidesDifferently() {
+    // A discount that drops to zero is a decision, even where the same statement stores it.
+    return !leading.equals(following)
+        || gains.stream()
+            .anyMatch(
+                cell ->
+                    after.cells().getValue(cell).matches("0|0\\.0+|false")
+                        && !baseline.cells().getValue(cell).equals("1"));
+  }
+
+  /** Whether the actor, when it follows, does all that it does when it leads, and more. */
+  boolean onlyAddsActions() {
+    return following.actions().containsAll(leading.actions())
+        && following.actions().size() > leading.actions().size();
+  }
+
+  boolean isAddedAction(StepAccess write) {
+    Behavior.Action action = Behavior.Action.of(write);
+    return write.getActor() == actor
+        && following.actions().contains(action)
+        && !leading.actions().contains(action);
+  }
+}

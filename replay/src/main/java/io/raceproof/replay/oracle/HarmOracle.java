@@ -1,0 +1,109 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.StoreState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Decides whether a suspect run shows a named harm. A pure function of recorded runs; thread-safe.
+ */
+public final class HarmOracle {
+  private final Declarations declarations;
+
+  /** In order of precedence, for a run that shows several harms. */
+  private final List<HarmRule> rules = new ArrayList<>();
+
+  public HarmOracle(Declarations declarations) {
+    this.declarations = declarations;
+    rules.add(new DuplicateEffectRule());
+    declarations
+        .invariants()
+        .forEach(invariant -> rules.add(new InvariantRule(new InvariantEvaluator(invariant))));
+    rules.addAll(
+        List.of(
+            new DivergedCopyRule(),
+            new LostUpdateRule(),
+            new StaleCheckRule(),
+            new OrderViolationRule()));
+  }
+
+  public Judgment judge(Experiment experiment) {
+    Comparison comparison = new Comparison(experiment, declarations);
+    if (comparison.listSerialRuns().isEmpty()) {
+      return new Judgment.Undecided(
+          "The requests cannot run one after the other, so there is no reference outcome",
+          "none: the requests wait for each other by design");
+    }
+    return HarmRule.selectMostSevere(rules.stream().map(rule -> rule.evaluate(comparison)))
+        .orElseGet(() -> judgeDifference(comparison));
+  }
+
+  /**
+   * Whether two runs from {@code seed} end with the same masked state, effects and kinds of
+   * response.
+   */
+  public boolean haveEqualOutcomes(StoreState seed, Run first, Run second) {
+    Function<Run, MaskedRun> factory =
+        MaskedRun.createFactory(List.of(first, second), new Inputs(seed, first), declarations);
+    MaskedRun firstMasked = factory.apply(first);
+    MaskedRun secondMasked = factory.apply(second);
+    return firstMasked.cells().streamDifferences(secondMasked.cells()).findAny().isEmpty()
+        && first.actorOrder().stream()
+            .allMatch(
+                actor ->
+                    firstMasked
+                        .classifyResponses(actor)
+                        .equals(secondMasked.classifyResponses(actor)));
+  }
+
+  /** Judges a run to which no rule applies. */
+  private static Judgment judgeDifference(Comparison comparison) {
+    KeyRoles roles = comparison.roles();
+    List<Cell> differences =
+        comparison.listReferences().stream()
+            .map(
+                reference ->
+                    comparison
+                        .suspect()
+                        .cells()
+                        .streamDifferences(reference.cells())
+                        .filter(
+                            cell ->
+                                !roles.isDeclared(
+                                    cell.getKey(), ResourceDeclaration.Kind.BOOKKEEPING))
+                        .toList())
+            .min(
+                Comparator.<List<Cell>>comparingLong(
+                        cells ->
+                            cells.stream().filter(cell -> roles.isBusiness(cell.getKey())).count())
+                    .thenComparingInt(List::size))
+            .orElseThrow();
+    if (differences.isEmpty()) {
+      return new Judgment.Harmless("The outcome is that of a serial order");
+    }
+    Cell cell =
+        differences.stream()
+            .filter(each -> roles.isBusiness(each.getKey()))
+            .findFirst()
+            .orElse(differences.get(0));
+    String ending = Phrases.describeEnding(cell, comparison.suspect(), comparison.listSerialRuns());
+    String key = roles.unmaskKey(cell.getKey());
+    if (roles.isBusiness(cell.getKey())) {
+      return new Judgment.Undecided(
+          "The outcome matches no serial order, but shows no named harm: " + ending,
+          Remedies.declareInvariant(key));
+    }
+    if (comparison.suspect().actorOrder().stream().anyMatch(comparison.awareness()::wasRefused)) {
+      return new Judgment.Harmless(
+          "A request was refused, and only its metrics and logs differ from a serial order");
+    }
+    return new Judgment.Undecided(
+        "Only bookkeeping differs from a serial order: " + ending, Remedies.declareResource(key));
+  }
+}

@@ -1,0 +1,71 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.replay.run.Run;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Recognizes counters that allocate ids, whose values may be permuted without changing an outcome.
+ */
+final class IdSequences {
+  private final Set<Resource> sequences = new HashSet<>();
+
+  /** A sequence is only ever incremented by one, and its result names or enters another record. */
+  IdSequences(List<Run> runs, Inputs inputs) {
+    Set<Resource> otherResources = new HashSet<>();
+    for (Run run : runs) {
+      List<StepAccess> accesses = StepAccess.listAll(run);
+      for (StepAccess access : accesses) {
+        if (!isUnitIncrement(access.access())) {
+          otherResources.add(access.getResource());
+        } else if (accesses.stream().anyMatch(later -> usesAsId(later, access, inputs))) {
+          sequences.add(access.getResource());
+        }
+      }
+    }
+    sequences.removeIf(sequence -> otherResources.stream().anyMatch(sequence::overlaps));
+  }
+
+  Set<String> findAllocatedIds(Run run) {
+    return StepAccess.listAll(run).stream()
+        .filter(access -> sequences.contains(access.getResource()))
+        .map(IdSequences::formatResult)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isUnitIncrement(Access access) {
+    return access.type() == AccessType.INCREMENT
+        && access.after().kind() == ValueSummary.Kind.NUMBER
+        && (access.before().kind() != ValueSummary.Kind.NUMBER
+            || access.after().number() - access.before().number() == 1);
+  }
+
+  private static boolean usesAsId(StepAccess write, StepAccess increment, Inputs inputs) {
+    if (write.index() < increment.index()
+        || !write.hasSameActor(increment)
+        || !write.isWrite()
+        || write.getType() == AccessType.INCREMENT) {
+      return false;
+    }
+    Pattern id = Pattern.compile("(?<![0-9])0*" + formatResult(increment) + "(?![0-9])");
+    if (id.matcher(write.getName()).find()) {
+      return true;
+    }
+    // A per-entity counter that is only copied to another key is a mirrored total.
+    boolean mirrored =
+        write.getType() != AccessType.APPEND
+            && !inputs.findRequestTokens(increment.getName()).isEmpty();
+    return !mirrored && id.matcher(Text.decodeRequest(write.getEvent())).find();
+  }
+
+  private static String formatResult(StepAccess increment) {
+    return Long.toString(increment.access().after().number());
+  }
+}

@@ -1,0 +1,166 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.ScheduleStep;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** An actor replaced another's write with a value that it derived from a stale read. */
+final class LostUpdateRule implements HarmRule {
+  @Override
+  public Optional<Judgment> evaluate(Comparison comparison) {
+    if (comparison.matchesReference()) {
+      return Optional.empty();
+    }
+    MaskedRun suspect = comparison.suspect();
+    DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
+    List<String> summaries = new ArrayList<>();
+    for (Overwrite overwrite : listOverwrites(comparison)) {
+      if (!overwrite.isReadModifyWrite() && !summaries.isEmpty()) {
+        break;
+      }
+      findHarmedCell(comparison, overwrite)
+          .ifPresent(
+              cell -> {
+                diagnosis.markAccess(overwrite.lost, ScheduleStep.Mark.LOST_WRITE);
+                diagnosis.blameSection(overwrite.stale.read(), ScheduleStep.Mark.STALE_READ);
+                diagnosis.blameAccess(overwrite.write, ScheduleStep.Mark.HARMFUL_WRITE);
+                if (overwrite.lost.isOverwrite()) {
+                  suspect
+                      .streamAccesses(overwrite.lost.getActor())
+                      .filter(
+                          read ->
+                              read.isPlainRead()
+                                  && read.index() < overwrite.lost.index()
+                                  && read.overlaps(overwrite.lost))
+                      .reduce((earlier, later) -> later)
+                      .ifPresent(read -> diagnosis.blameSection(read, ScheduleStep.Mark.NONE));
+                }
+                diagnosis.markHarmedCell(cell);
+                summaries.add(
+                    "An update to "
+                        + overwrite.lost.getName()
+                        + " was lost: "
+                        + Phrases.describeCode(overwrite.write)
+                        + " replaced it after a stale read, so "
+                        + Phrases.describeEnding(cell, suspect, comparison.listSerialRuns()));
+              });
+    }
+    return summaries.stream()
+        .findFirst()
+        .map(summary -> diagnosis.build(Harm.LOST_UPDATE, summary));
+  }
+
+  /** Lists the suspect run's overwrites, those of the key that was read first. */
+  private static List<Overwrite> listOverwrites(Comparison comparison) {
+    MaskedRun suspect = comparison.suspect();
+    return StaleRead.listAll(suspect).stream()
+        .flatMap(
+            stale ->
+                stale
+                    .streamLaterWrites(suspect)
+                    .filter(
+                        write ->
+                            write.isOverwrite() || dependsOnStaleValue(comparison, stale, write))
+                    .flatMap(
+                        write ->
+                            suspect
+                                .streamWrites(stale.getWriter())
+                                .filter(
+                                    lost ->
+                                        lost.index() > stale.read().index()
+                                            && lost.index() < write.index()
+                                            && lost.overlaps(write))
+                                .map(lost -> new Overwrite(stale, lost, write))))
+        .sorted(
+            Comparator.comparing((Overwrite overwrite) -> !overwrite.isReadModifyWrite())
+                .thenComparing(overwrite -> !overwrite.stale.read().isPlainRead()))
+        .toList();
+  }
+
+  /**
+   * Whether an atomic command, such as a script, got other arguments than it would from a fresh
+   * read.
+   */
+  private static boolean dependsOnStaleValue(
+      Comparison comparison, StaleRead stale, StepAccess write) {
+    return (write.getType() == AccessType.UPDATE || write.getType() == AccessType.CLAIM)
+        && comparison.awareness().areMutuallyUnaware(stale.getReader(), stale.getWriter())
+        && comparison
+            .findRunAfter(stale.getReader(), stale.getWriter())
+            .filter(
+                after ->
+                    after
+                        .streamAccesses()
+                        .anyMatch(
+                            fresh ->
+                                fresh.repeats(write)
+                                    && !after
+                                        .maskCommand(fresh)
+                                        .equals(comparison.suspect().maskCommand(write))))
+            .isPresent();
+  }
+
+  private static Optional<Cell> findHarmedCell(Comparison comparison, Overwrite overwrite) {
+    MaskedRun suspect = comparison.suspect();
+    int reader = overwrite.stale.getReader();
+    int writer = overwrite.stale.getWriter();
+    Predicate<Cell> overwritten =
+        cell ->
+            suspect.coversCell(overwrite.write, cell) && suspect.coversCell(overwrite.lost, cell);
+    Optional<Cell> novelCell = comparison.listNovelCells().stream().filter(overwritten).findFirst();
+    boolean unaware = comparison.awareness().areMutuallyUnaware(reader, writer);
+    if (!overwrite.isReadModifyWrite()) {
+      // A total or mirror, computed from another key, replaced a fresher one.
+      return novelCell.filter(
+          cell -> unaware && comparison.roles().isOrderSensitive(cell.getKey()));
+    }
+    if (!comparison.matchesReference(overwritten)) {
+      MaskedRun serial =
+          comparison
+              .findRunAfter(reader, writer)
+              .orElseGet(() -> comparison.listSerialRuns().get(0));
+      return novelCell.or(
+          () ->
+              comparison
+                  .streamBusinessDifferences(suspect, serial)
+                  .filter(overwritten)
+                  .findFirst());
+    }
+    return unaware ? findMissingTransfer(comparison, overwrite, overwritten) : Optional.empty();
+  }
+
+  /**
+   * Finds the harm where the key ends as if the reader had seen the write and moved it elsewhere,
+   * as a checkout empties a cart into an order, but the write arrived nowhere.
+   */
+  private static Optional<Cell> findMissingTransfer(
+      Comparison comparison, Overwrite overwrite, Predicate<Cell> overwritten) {
+    int reader = overwrite.stale.getReader();
+    int writer = overwrite.stale.getWriter();
+    boolean survivesWhenLast =
+        comparison
+            .findRunAfter(writer, reader)
+            .filter(
+                run ->
+                    run.streamWrites(writer).anyMatch(overwrite.lost::overlaps)
+                        && comparison
+                            .streamBusinessDifferences(comparison.suspect(), run)
+                            .anyMatch(overwritten))
+            .isPresent();
+    return survivesWhenLast
+        ? comparison.listGains(reader, writer).stream().filter(overwritten.negate()).findFirst()
+        : Optional.empty();
+  }
+
+  /** The reader of {@code stale} performed {@code write}, which replaced {@code lost}. */
+  private record Overwrite(StaleRead stale, StepAccess lost, StepAccess write) {
+    boolean isReadModifyWrite() {
+      return stale.read().overlaps(lost);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.witness.PatternUsage;
+import io.raceproof.replay.run.RunStep;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds signs that an actor which failed in the suspect run gets another attempt after the run
+ * ends.
+ */
+final class RetryEvidence {
+  private static final Set<Integer> RETRY_STATUSES = Set.of(202, 423, 425, 429, 503);
+
+  private RetryEvidence() {}
+
+  /** Describes the first sign, given the run {@code reference} in which the actor succeeds. */
+  static Optional<String> find(Comparison comparison, MaskedRun reference, int actor) {
+    MaskedRun suspect = comparison.suspect();
+    if (asksForRetry(suspect, actor) && !asksForRetry(reference, actor)) {
+      return Optional.of("its response asks the client to retry");
+    }
+    Set<Behavior.Action> expected = comparison.awareness().getBehavior(reference, actor).actions();
+    Set<Behavior.Action> actual = comparison.awareness().getBehavior(suspect, actor).actions();
+    Set<String> queues =
+        suspect.steps().stream()
+            .filter(
+                step ->
+                    step.actorIndex() == actor
+                        && step.event().kind() == EventKind.ENTRY
+                        && !step.event().messages().isEmpty())
+            .map(step -> step.event().operation().target())
+            .collect(Collectors.toSet());
+    Predicate<RunStep> onOwnQueue =
+        step ->
+            step.actorIndex() == actor
+                && step.event().kind() == EventKind.COMMAND
+                && queues.stream().anyMatch(Text.decodeRequest(step.event())::contains);
+    return suspect
+        .streamWrites(actor)
+        .filter(
+            write ->
+                actual.contains(Behavior.Action.of(write))
+                    && !expected.contains(Behavior.Action.of(write)))
+        .filter(
+            write ->
+                onOwnQueue.test(write.step())
+                    || comparison.roles().hasUsage(suspect.maskKey(write), PatternUsage::consumed))
+        .findFirst()
+        .map(
+            write ->
+                "it queues the work in " + write.getResource().key() + ", which has a consumer")
+        .or(
+            () ->
+                reference.steps().stream().anyMatch(onOwnQueue)
+                        && suspect.steps().stream().noneMatch(onOwnQueue)
+                    ? Optional.of("it leaves its message unacknowledged")
+                    : Optional.empty());
+  }
+
+  private static boolean asksForRetry(MaskedRun run, int actor) {
+    return run.listAnswers(actor).stream()
+        .flatMap(answer -> Responses.decodeResponse(answer).stream())
+        .anyMatch(
+            response ->
+                RETRY_STATUSES.contains(response.status())
+                    || HttpHeader.findValue(response.headers(), "retry-after").isPresent());
+  }
+}

@@ -1,0 +1,83 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.RunStep;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One access of a run, with its step and the step's index. */
+record StepAccess(int index, RunStep step, Access access) {
+  static List<StepAccess> listAll(Run run) {
+    List<StepAccess> accesses = new ArrayList<>();
+    for (int index = 0; index < run.steps().size(); index++) {
+      RunStep step = run.steps().get(index);
+      for (Access access : step.event().accesses()) {
+        accesses.add(new StepAccess(index, step, access));
+      }
+    }
+    return accesses;
+  }
+
+  int getActor() {
+    return step.actorIndex();
+  }
+
+  Event getEvent() {
+    return step.event();
+  }
+
+  Site getSite() {
+    return step.event().site();
+  }
+
+  Resource getResource() {
+    return access.resource();
+  }
+
+  /** Returns the key and field as one text. */
+  String getName() {
+    return (getResource().key() + " " + getResource().field()).strip();
+  }
+
+  AccessType getType() {
+    return access.type();
+  }
+
+  boolean isWrite() {
+    return access.type().isWrite();
+  }
+
+  /** Whether the access observes a value without changing it, other than by taking a delivery. */
+  boolean isPlainRead() {
+    return !isWrite() && getEvent().messages().isEmpty();
+  }
+
+  /** Whether the access replaces a value, whatever it was. */
+  boolean isOverwrite() {
+    return getType() == AccessType.WRITE || getType() == AccessType.DELETE;
+  }
+
+  boolean hasSameActor(StepAccess other) {
+    return getActor() == other.getActor();
+  }
+
+  boolean overlaps(StepAccess other) {
+    return getResource().overlaps(other.getResource());
+  }
+
+  /**
+   * Whether {@code other}, of this run or another, is the same actor's access from the same site.
+   * One source line can hold both a read and a write.
+   */
+  boolean repeats(StepAccess other) {
+    return hasSameActor(other)
+        && getSite().id() == other.getSite().id()
+        && overlaps(other)
+        && (getType() == AccessType.READ) == (other.getType() == AccessType.READ);
+  }
+}

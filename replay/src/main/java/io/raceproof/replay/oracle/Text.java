@@ -1,0 +1,116 @@
+package io.raceproof.replay.oracle;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Splits keys and values of any encoding into comparable tokens. */
+final class Text {
+  private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9]+");
+
+  private static final Pattern RESP_LENGTH = Pattern.compile("(?m)^[$*%]\\d+\r\n");
+
+  private Text() {}
+
+  /** Decodes one character for each byte, so that distinct binary values stay distinct. */
+  static String decodeBytes(Bytes bytes) {
+    return new String(bytes.unwrap(), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Decodes the request of a command or delivery, without RESP's length prefixes. */
+  static String decodeRequest(Event event) {
+    String text = decodeBytes(event.operation().request());
+    return event.operation().protocol() == Protocol.REDIS
+        ? RESP_LENGTH.matcher(text).replaceAll("")
+        : text;
+  }
+
+  static Stream<String> splitTokens(String text) {
+    return TOKEN.matcher(text).results().map(MatchResult::group);
+  }
+
+  static String replaceTokens(String text, Function<String, String> replacement) {
+    return TOKEN
+        .matcher(text)
+        .replaceAll(match -> Matcher.quoteReplacement(replacement.apply(match.group())));
+  }
+
+  static boolean containsDigit(String text) {
+    return text.chars().anyMatch(Character::isDigit);
+  }
+
+  /** Parses {@code text} if it is a JSON object or array. */
+  static Optional<JsonNode> parseDocument(String text) {
+    String stripped = text.stripLeading();
+    if (!stripped.startsWith("{") && !stripped.startsWith("[")) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          Json.MAPPER
+              .reader()
+              .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .readTree(stripped));
+    } catch (IOException notJson) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the scalar fields of a JSON or form-encoded text, at any depth. Other text is one
+   * unnamed field.
+   */
+  static List<Field> parseFields(String text) {
+    List<Field> fields = new ArrayList<>();
+    parseDocument(text)
+        .ifPresentOrElse(
+            document -> collectFields("", document, fields),
+            () -> {
+              for (String pair : text.split("&", -1)) {
+                int separatorIndex = pair.indexOf('=');
+                fields.add(
+                    new Field(
+                        pair.substring(0, Math.max(0, separatorIndex)),
+                        pair.substring(separatorIndex + 1)));
+              }
+            });
+    return fields;
+  }
+
+  /** Returns the fields of the query and the body of {@code request}. */
+  static List<Field> parseFields(RecordedRequest request) {
+    List<Field> fields = parseFields(decodeBytes(request.body().content()));
+    int queryIndex = request.uri().indexOf('?');
+    if (queryIndex >= 0) {
+      fields.addAll(parseFields(request.uri().substring(queryIndex + 1)));
+    }
+    return fields;
+  }
+
+  private static void collectFields(String name, JsonNode node, List<Field> fields) {
+    if (node.isObject()) {
+      node.properties()
+          .forEach(property -> collectFields(property.getKey(), property.getValue(), fields));
+    } else if (node.isArray()) {
+      node.forEach(element -> collectFields(name, element, fields));
+    } else if (!node.isNull()) {
+      fields.add(new Field(name, node.asText()));
+    }
+  }
+
+  record Field(String name, String value) {}
+}

@@ -1,0 +1,123 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.AccessType;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tells two actors that compete for something from two that make the same idempotent change, as a
+ * webhook and a redirect both mark an order paid.
+ */
+final class Transition {
+  private final Comparison comparison;
+  private final Contender first;
+  private final Contender second;
+
+  /** The cells that each actor alone sets to the same new value, and that end with it. */
+  private final List<Cell> convergentCells;
+
+  Transition(Comparison comparison, Contender first, Contender second) {
+    this.comparison = comparison;
+    this.first = first;
+    this.second = second;
+    convergentCells =
+        comparison
+            .streamBusinessDifferences(comparison.suspect(), comparison.seed())
+            .filter(
+                cell ->
+                    endsAsInBothBaselines(cell)
+                        && !ValueMask.containsTime(comparison.suspect().cells().getValue(cell)))
+            .toList();
+  }
+
+  /**
+   * Whether a novel value in {@code cell} is only the absence of what a refused actor notes, or a
+   * revision counter beside an idempotent change.
+   */
+  boolean isIncidental(Cell cell) {
+    if (endsAsInBothBaselines(cell)) {
+      return first.after().streamWrites(cell).anyMatch(first::isAddedAction) || cell.isEffect();
+    }
+    return convergentCells.stream()
+            .anyMatch(convergent -> convergent.getKey().equals(cell.getKey()))
+        && comparison
+            .suspect()
+            .streamWrites(cell)
+            .allMatch(
+                write ->
+                    write.getType() == AccessType.INCREMENT
+                        && write.access().after().number() - write.access().before().number() == 1);
+  }
+
+  /** Whether the two actors' gains contradict each other. */
+  boolean areGainsExclusive() {
+    List<Cell> gains = Stream.concat(first.gains().stream(), second.gains().stream()).toList();
+    if (gains.stream()
+            .anyMatch(
+                cell ->
+                    cell.isEffect()
+                        || isContradicted(cell)
+                        || comparison
+                            .roles()
+                            .isDeclared(cell.getKey(), ResourceDeclaration.Kind.BUSINESS))
+        || !Collections.disjoint(generalizeGains(first), generalizeGains(second))) {
+      return true;
+    }
+    // The same code run twice competes only if it stores whom it ran for, as a seat stores its
+    // holder.
+    return first.leading().actions().equals(second.leading().actions())
+        ? gains.stream().anyMatch(this::identifiesRequest)
+        : convergentCells.isEmpty();
+  }
+
+  private boolean endsAsInBothBaselines(Cell cell) {
+    return Stream.of(first, second)
+        .allMatch(
+            contender -> contender.baseline().cells().agreesOn(cell, comparison.suspect().cells()));
+  }
+
+  /** Whether the actors change an existing value to different new ones, as pay and cancel do. */
+  private boolean isContradicted(Cell cell) {
+    Cells seed = comparison.seed().cells();
+    return seed.contains(cell)
+        && !seed.getValue(cell).isEmpty()
+        && Stream.of(seed, first.baseline().cells(), second.baseline().cells())
+                .map(cells -> cells.getValue(cell))
+                .distinct()
+                .count()
+            == 3
+        && convergentCells.stream()
+            .noneMatch(
+                convergent ->
+                    convergent.getKey().equals(cell.getKey())
+                        && seed.contains(convergent)
+                        && !Text.containsDigit(seed.getValue(convergent)));
+  }
+
+  /**
+   * Returns the kinds of the cells that the contender gained. A shared kind is one benefit granted
+   * twice.
+   */
+  private Set<String> generalizeGains(Contender contender) {
+    return contender.gains().stream()
+        .filter(cell -> !comparison.seed().cells().agreesOn(cell, comparison.suspect().cells()))
+        .map(cell -> cell.generalize(comparison.inputs()))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean identifiesRequest(Cell cell) {
+    return !comparison
+        .inputs()
+        .findRequestTokens(
+            cell.resource().field()
+                + " "
+                + cell.path()
+                + " "
+                + comparison.suspect().cells().getValue(cell))
+        .isEmpty();
+  }
+}
