@@ -22,6 +22,10 @@ public record RaftSettings(
   /** The size limit of one encoded command. */
   public static final int MAX_COMMAND_BYTES = 6 << 20;
 
+  boolean isVoter() {
+    return voters.stream().anyMatch(voter -> voter.id().equals(nodeId));
+  }
+
   RaftProperties toRaftProperties() {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());

@@ -56,7 +56,8 @@ final class RecoveryGate {
     List<VoterStatus> responders =
         peers.stream().filter(peer -> otherIds.contains(peer.id())).toList();
     if (responders.size() == otherIds.size()) {
-      return true;
+      // A joining node knows no voters until a peer answers.
+      return !voters.isEmpty();
     }
     int majority = voters.size() / 2 + 1;
     return responders.stream().filter(VoterStatus::recovered).count() > voters.size() - majority

@@ -58,7 +58,9 @@ final class Replica implements Closeable {
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.nodeId()))
-            .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(settings.voters())))
+            .setGroup(
+                RaftGroup.valueOf(
+                    GROUP_ID, toRaftPeers(settings.isVoter() ? settings.voters() : List.of())))
             .setProperties(settings.toRaftProperties())
             .setParameters(TransportRpcType.createParameters(rpc))
             .setStateMachine(stateMachine)

@@ -4,7 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every node sends once per second.
+ * What every node sends twice per second.
  *
  * @param sandbox null without the sandbox role
  */

@@ -25,9 +25,12 @@ public record Configuration(
 
   public Optional<Suppression> findSuppression(String key, LocalDate today) {
     return suppressions.stream()
-        .filter(
-            suppression -> suppression.expires() == null || !today.isAfter(suppression.expires()))
+        .filter(suppression -> !suppression.hasExpired(today))
         .filter(suppression -> suppression.keys().matches(key))
         .findFirst();
+  }
+
+  public Configuration withServices(Map<String, ServiceEntry> catalog) {
+    return new Configuration(catalog, declarations, suppressions);
   }
 }

@@ -4,6 +4,7 @@ import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.finding.FindingState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The output of {@code status --json}.
@@ -22,4 +23,8 @@ public record ClusterStatus(
     List<String> alerts) {
   /** Operations of one service that the agent could not interpret. */
   public record Unwatched(String service, String library, String description, long count) {}
+
+  public Optional<NodeStatus> findNode(String id) {
+    return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+  }
 }

@@ -1,0 +1,200 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.Samples.REFUTED;
+import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static io.raceproof.controller.leader.Samples.createConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.Suppression;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FindingLifecycleTest {
+  private TestLeader leader;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws IOException {
+    leader = new TestLeader(directory);
+    leader.reportWorker(TestLeader.WORKER, 1);
+  }
+
+  @Test
+  void proofsThatShareARootCauseMergeTransitivelyAndKeepTheirIds() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.advanceSeconds(1);
+    leader.replayWitness(createAnomaly(2), createConfirmed("b", "c"));
+    List<String> ids = leader.listFindings().stream().map(Finding::id).toList();
+    assertThat(ids).hasSize(2);
+
+    leader.replayWitness(createAnomaly(3), createConfirmed("a", "c"));
+    leader.replayWitness(createAnomaly(4), createConfirmed("b"));
+
+    for (String id : ids) {
+      assertThat(leader.getService(FindingStore.class).getBundle(id).finding())
+          .isEqualTo(leader.getOnlyFinding());
+    }
+  }
+
+  @Test
+  void idDependsOnlyOnTheRootCause(@TempDir Path otherDirectory) throws IOException {
+    TestLeader other = new TestLeader(otherDirectory);
+    leader.replayWitness(createAnomaly(1), createConfirmed("a", "b"));
+    other.replayWitness(createAnomaly(2), createConfirmed("b", "a"));
+
+    assertThat(other.getOnlyFinding().id()).isEqualTo(leader.getOnlyFinding().id());
+  }
+
+  @Test
+  void confirmedSignatureOnlyCountsOccurrences() throws IOException {
+    Witness witness = createAnomaly(1);
+    leader.offerWitness(witness);
+    leader.submitWitness(witness);
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+
+    assertThat(leader.leaseJob()).isNull();
+    assertThat(leader.offerWitness(Samples.createWitness(1, 99, Anomaly.SHARED_CHECK)).accepted())
+        .isFalse();
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(2);
+  }
+
+  @Test
+  void observedAnomalyUpgradesAPredictedReport() throws IOException {
+    leader.replayWitness(
+        Samples.createWitness(1, 1, Anomaly.NONE),
+        createConfirmed(Evidence.PREDICTED, "stock:7", "a"));
+    Witness anomaly = createAnomaly(1);
+    assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
+
+    leader.replayWitness(anomaly, createConfirmed("a"));
+
+    assertThat(leader.getOnlyFinding().evidence()).isEqualTo(Evidence.OBSERVED);
+    assertThat(
+            leader
+                .getService(FindingStore.class)
+                .getBundle(leader.getOnlyFinding().id())
+                .candidate()
+                .witness())
+        .isEqualTo(anomaly);
+  }
+
+  @Test
+  void incompleteCandidateIsNeverReplayedAndDoesNotUseUpItsClass() throws IOException {
+    MissingEvidence missing =
+        new MissingEvidence(MissingEvidence.Cause.MISSING_BATCH, 0xabc, 4, 6, "");
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(
+            Samples.createCandidate(createAnomaly(1), Samples.SERVICE, "build-1", missing));
+
+    assertThat(leader.leaseJob()).isNull();
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCOMPLETE);
+    assertThat(leader.getOnlyFinding().reason())
+        .isEqualTo("missing batch: emitter 0000000000000abc, sequence 4-6");
+    assertThat(leader.getOnlyFinding().resources()).containsExactly("key:1");
+
+    Witness complete = createAnomaly(1);
+    assertThat(leader.offerWitness(complete).accepted()).isTrue();
+    leader.replayWitness(complete, createConfirmed("a"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void refutationOfOneClassDoesNotHideAnInconclusiveOne() throws IOException {
+    leader.replayWitness(
+        createAnomaly(1), new Verdict.Inconclusive("undeclared call", "declare it"));
+    leader.replayWitness(Samples.createWitness(1, 2, Anomaly.NONE), REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+    assertThat(leader.getOnlyFinding().reason())
+        .isEqualTo("undeclared call. To decide it: declare it");
+  }
+
+  @Test
+  void suppressionHoldsThroughItsLastDay() throws IOException {
+    suppressKeys("stock:*");
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.SUPPRESSED);
+    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings()).isEmpty();
+
+    leader.now = leader.now.plus(Duration.ofDays(1));
+
+    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings())
+        .containsExactly(leader.getOnlyFinding());
+  }
+
+  @Test
+  void suppressionDoesNotHideTheSameRootCauseOnOtherKeys() throws IOException {
+    suppressKeys("views:*");
+    leader.replayWitness(createAnomaly(1), createConfirmed(Evidence.OBSERVED, "views:1", "a"));
+    leader.replayWitness(createAnomaly(2), createConfirmed(Evidence.OBSERVED, "stock:1", "a"));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void newBuildMarksAReportFixedAndARegressionReopensIt() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    FindingStore store = leader.getService(FindingStore.class);
+    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.advanceSeconds(1);
+    assertThat(leader.leaseJob()).isNull();
+
+    rerunOnBuild(2, new Verdict.Inconclusive("the service did not start", ""));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    rerunOnBuild(3, REFUTED);
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
+    assertThat(leader.offerWitness(createAnomaly(1)).accepted()).isTrue();
+    assertThat(store.listUnannouncedFindings()).isEmpty();
+
+    rerunOnBuild(4, createConfirmed("a"));
+    assertThat(store.listUnannouncedFindings()).containsExactly(leader.getOnlyFinding());
+  }
+
+  @Test
+  void noRerunStartsWhileWorkersHaveDifferentBuilds() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.reportWorker("another-worker", 2);
+    leader.advanceSeconds(1);
+
+    assertThat(leader.leaseJob()).isNull();
+  }
+
+  private void rerunOnBuild(long fingerprint, Verdict verdict) throws IOException {
+    leader.reportWorker(TestLeader.WORKER, fingerprint);
+    leader.advanceSeconds(1);
+    ReplayJob job = leader.leaseJob();
+    assertThat(job.bundle().finding().id()).isEqualTo(leader.getOnlyFinding().id());
+    leader.completeJob(job, verdict);
+    leader.advanceSeconds(1);
+    assertThat(leader.leaseJob()).isNull();
+  }
+
+  private void suppressKeys(String pattern) {
+    leader.configuration =
+        new Configuration(
+            Map.of(),
+            Declarations.NONE,
+            List.of(
+                new Suppression(new Glob(pattern), "by design", LocalDate.parse("2027-01-08"))));
+  }
+}

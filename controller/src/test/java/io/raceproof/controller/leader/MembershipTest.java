@@ -1,0 +1,210 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.EmitterRoster;
+import io.raceproof.protocol.cluster.HeartbeatReply;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.protocol.witness.MissingEvidence;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  private static final Member FIRST = createCollector("first", 11);
+  private static final Member SECOND = createCollector("second", 22);
+
+  private TestLeader leader;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws IOException {
+    leader = new TestLeader(directory);
+    sendStatus(FIRST, List.of());
+    sendStatus(SECOND, List.of());
+  }
+
+  @Test
+  void silentCollectorLosesItsPartitionsButNotItsWindowCounts() throws IOException {
+    for (int second = 0; second < 10; second++) {
+      leader.advanceSeconds(1);
+      sendStatus(FIRST, List.of());
+      if (second < 5) {
+        assertThat(sendStatus(SECOND, List.of()).map().collectors()).hasSize(2);
+      }
+    }
+    leader.startTerm();
+
+    assertThat(sendStatus(FIRST, List.of()).map().partitionOwners()).containsOnly("first");
+    assertThat(leader.getStatus().windows().complete()).isEqualTo(200);
+  }
+
+  @Test
+  void stalledLeaderDoesNotExpireCollectors() throws IOException {
+    leader.now = leader.now.plusSeconds(30);
+    leader.advanceSeconds(1);
+
+    assertThat(sendStatus(FIRST, List.of()).map().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void drainingCollectorOwnsNoPartitionEvenAfterARestart() throws IOException {
+    leader.getService(NodeRegistry.class).setDraining("second", true);
+
+    ClusterMap map = sendStatus(createCollector("second", 23), List.of()).map();
+
+    assertThat(map.collectors()).extracting(Member::incarnation).containsExactly(11L, 23L);
+    assertThat(map.partitionOwners()).containsOnly("first");
+  }
+
+  @Test
+  void epochPassesAnyThatACollectorHasSeen() throws IOException {
+    var heartbeat = new CollectorHeartbeat(FIRST, 40, 0, List.of(), List.of(), List.of(), null);
+
+    assertThat(
+            leader
+                .getService(CollectorRegistry.class)
+                .sendHeartbeat(heartbeat)
+                .assignment()
+                .map()
+                .epoch())
+        .isEqualTo(41);
+  }
+
+  @Test
+  void successorRetiresItsPredecessorInEitherRegistrationOrder() throws IOException {
+    registerEmitter(2, "pod-a", 10);
+    registerEmitter(1, "pod-a", 20);
+    registerEmitter(3, "pod-a", 5);
+
+    assertThat(leader.getStatus().emitters())
+        .extracting(EmitterStatus::retirementCause)
+        .containsExactly(Retirement.Cause.SUCCESSOR, Retirement.Cause.SUCCESSOR, null);
+  }
+
+  @Test
+  void silenceRaisesAnAlertAndRetiresNothing() throws IOException {
+    registerEmitter(1, "pod-a", 3600);
+    leader.advanceSeconds(10);
+
+    assertThat(leader.getStatus().emitters())
+        .extracting(EmitterStatus::state)
+        .containsExactly(EmitterStatus.State.SILENT);
+    assertThat(leader.getStatus().alerts()).anyMatch(alert -> alert.contains("pod-a is silent"));
+  }
+
+  @Test
+  void syncKeepsEmittersThatAreListedNewerThanTheListOrStillSealing() throws IOException {
+    registerEmitter(1, "listed", 60);
+    registerEmitter(2, "new", 1);
+    registerEmitter(3, "sealing", 60);
+    registerEmitter(4, "dead", 60);
+    sendStatus(FIRST, List.of(), createProgress(3, 5, 100));
+
+    assertThat(
+            leader
+                .getService(EmitterRoster.class)
+                .syncEmitters(Set.of("listed"), leader.now.minusSeconds(3)))
+        .containsExactly(EmitterStatus.formatId(4));
+  }
+
+  @Test
+  void ledgerKeepsTheNewestProgressOfAPurgedEmitter() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
+    sendStatus(SECOND, List.of(), createProgress(1, 5, 100));
+    leader.getService(EmitterRoster.class).retireEmitter("pod-a");
+    leader.advanceSeconds(610);
+    leader.startTerm();
+
+    assertThat(leader.getStatus().emitters()).isEmpty();
+    assertThat(leader.getStatus().events())
+        .isEqualTo(new EventCounts(206, 1, 200, 10, 190, 4, 2, 3));
+  }
+
+  @Test
+  void lateBatchShowsOnTheReportWhoseWindowItOverlaps() throws IOException {
+    leader.replayWitness(Samples.createAnomaly(1), Samples.createConfirmed("a"));
+    MissingEvidence late = new MissingEvidence(MissingEvidence.Cause.LATE_BATCH, 7, 3, 3, "");
+    sendStatus(
+        FIRST,
+        List.of(
+            new WindowDefect(
+                late, 0, Samples.WITNESS_MICROS - 1, WindowDefect.Scope.ALL, Set.of(), true)));
+    leader.advanceSeconds(1);
+    assertThat(leader.getOnlyFinding().reason()).doesNotContain("late batch");
+
+    sendStatus(
+        FIRST,
+        List.of(
+            new WindowDefect(
+                late, 0, Samples.WITNESS_MICROS, WindowDefect.Scope.ALL, Set.of(), true)));
+    leader.advanceSeconds(1);
+
+    assertThat(leader.getOnlyFinding().reason())
+        .contains("late batch: emitter 0000000000000007, sequence 3-3");
+  }
+
+  private HeartbeatReply.Assignment sendStatus(
+      Member member, List<WindowDefect> defects, EmitterProgress... emitters) throws IOException {
+    CollectorStatus status =
+        new CollectorStatus(
+            new CollectorStatus.Ingestion(0, 0, 0, 0, 0, 0, false, ""),
+            new CollectorStatus.Windows(1, 100, 0, List.of()),
+            List.of(emitters),
+            defects,
+            List.of(),
+            false);
+    return leader
+        .getService(CollectorRegistry.class)
+        .sendHeartbeat(
+            new CollectorHeartbeat(member, 0, -1, List.of(), List.of(), List.of(), status))
+        .assignment();
+  }
+
+  private void registerEmitter(long emitterId, String instanceId, int ageSeconds)
+      throws IOException {
+    var registration =
+        new EmitterRegistration(
+            new Origin(emitterId, Samples.SERVICE, instanceId, "build-1"),
+            EpochMicros.of(leader.now.minusSeconds(ageSeconds)),
+            "");
+    leader
+        .getService(CollectorRegistry.class)
+        .sendHeartbeat(
+            new CollectorHeartbeat(
+                FIRST, 0, -1, List.of(registration), List.of(), List.of(), null));
+  }
+
+  private EmitterProgress createProgress(long emitterId, long sequence, long acknowledged) {
+    return new EmitterProgress(
+        emitterId,
+        sequence,
+        EpochMicros.of(leader.now),
+        new EmitterLedger(acknowledged + 6, acknowledged, 1, 2, 3, 4),
+        acknowledged - 10,
+        List.of());
+  }
+
+  private static Member createCollector(String id, long incarnation) {
+    return new Member(id, incarnation, Set.of(Role.COLLECTOR), id, "http://" + id, id + ":7450");
+  }
+}

@@ -1,0 +1,195 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.Samples.REFUTED;
+import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static io.raceproof.controller.leader.Samples.createWitness;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplaySchedulingTest {
+  private TestLeader leader;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws IOException {
+    leader = new TestLeader(directory);
+    leader.reportWorker(TestLeader.WORKER, 1);
+  }
+
+  @Test
+  void anomalyIsAdmittedAndLeasedFirstAmongThousandsOfBenignSignatures() throws IOException {
+    for (int signature = 1; signature <= 3500; signature++) {
+      Witness witness = createWitness(signature, 1, Anomaly.NONE);
+      if (leader.offerWitness(witness).accepted()) {
+        leader.submitWitness(witness);
+      }
+    }
+    assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
+    assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(3500 - 3072);
+
+    Witness anomaly = createAnomaly(9000);
+    assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
+    leader.submitWitness(anomaly);
+    assertThat(leaseWitness()).isEqualTo(anomaly);
+
+    Witness repeat = createAnomaly(9000);
+    leader.submitWitness(repeat);
+    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
+        .contains(repeat);
+  }
+
+  @Test
+  void refutedClassBacksOffButANewClassIsAdmittedAtOnce() throws IOException {
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.NONE)))
+        .isEqualTo(new OfferDecision(false, 2000));
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.NONE)))
+        .isEqualTo(new OfferDecision(false, 4000));
+
+    assertThat(leader.offerWitness(createWitness(1, 2, Anomaly.NONE)).accepted()).isTrue();
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.SHARED_CHECK)).accepted()).isTrue();
+  }
+
+  @Test
+  void idleSandboxesResampleSooner() throws IOException {
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    leader.submitWitness(createAnomaly(2));
+    leader.submitWitness(createAnomaly(3));
+    leader.advanceSeconds(2);
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.NONE)).accepted()).isFalse();
+
+    leader.completeJob(leader.leaseJob(), REFUTED);
+
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.NONE)).accepted()).isTrue();
+  }
+
+  @Test
+  void orderedVerdictsLeaveTheClassUntestedUntilTheyRepeat() throws IOException {
+    for (int attempt = 0; attempt < 4; attempt++) {
+      Witness witness = createWitness(1, 1, Anomaly.NONE);
+      assertThat(leader.offerWitness(witness).accepted()).isTrue();
+      leader.replayWitness(witness, new Verdict.Ordered("ordered by a message"));
+    }
+    assertThat(leader.offerWitness(createWitness(1, 1, Anomaly.NONE)).accepted()).isFalse();
+  }
+
+  @Test
+  void oneCollectorAtATimeAssemblesAClass() throws IOException {
+    Witness first = createAnomaly(1);
+    assertThat(leader.offerWitness(first).accepted()).isTrue();
+    assertThat(leader.offerWitness(first).accepted()).as("a retried offer").isTrue();
+    assertThat(leader.offerWitness(createAnomaly(1)).accepted()).isFalse();
+
+    leader.advanceSeconds(6);
+
+    assertThat(leader.offerWitness(createAnomaly(1)).accepted()).isTrue();
+  }
+
+  @Test
+  void signatureWithManyClassesDoesNotDelayAnother() throws IOException {
+    for (int classId = 1; classId <= 10; classId++) {
+      leader.submitWitness(createWitness(1, classId, Anomaly.NONE));
+    }
+    leader.submitWitness(createWitness(2, 1, Anomaly.NONE));
+
+    assertThat(List.of(leaseWitness(), leaseWitness()))
+        .extracting(witness -> witness.signature().patternId())
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void workerGetsTheJobOfItsWarmService() throws IOException {
+    leader.submitWitness(createAnomaly(1));
+    Witness warm = createAnomaly(2);
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(Samples.createCandidate(warm, "payments", "build-1"));
+
+    assertThat(leader.leaseJob("payments").candidate().witness()).isEqualTo(warm);
+  }
+
+  @Test
+  void newBuildOfRefutedSitesWaitsBehindUntestedSites() throws IOException {
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    Witness base = createWitness(1, 2, Anomaly.NONE);
+    Witness rebuilt =
+        new Witness(
+            Signature.of(1, 3, 4),
+            2,
+            Anomaly.NONE,
+            base.keyHash(),
+            base.first(),
+            base.second(),
+            List.of(),
+            0,
+            0);
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(Samples.createCandidate(rebuilt, Samples.SERVICE, "build-2"));
+    Witness untested = createWitness(2, 1, Anomaly.NONE);
+    leader.submitWitness(untested);
+
+    assertThat(List.of(leaseWitness(), leaseWitness())).containsExactly(untested, rebuilt);
+  }
+
+  @Test
+  void classesPastTheCapShareOneBackoff() throws IOException {
+    for (int classId = 1; classId <= 129; classId++) {
+      leader.replayWitness(createWitness(1, classId, Anomaly.NONE), REFUTED);
+    }
+
+    assertThat(leader.offerWitness(createWitness(1, 500, Anomaly.NONE)).accepted()).isFalse();
+    assertThat(leader.offerWitness(createWitness(1, 500, Anomaly.SHARED_CHECK)).accepted())
+        .isTrue();
+  }
+
+  @Test
+  void jobSurvivesItsWorkerAndItsLeader() throws IOException {
+    Witness witness = createAnomaly(1);
+    leader.submitWitness(witness);
+    leader.submitWitness(witness);
+    ReplayJob job = leader.leaseJob();
+    leader.startTerm();
+    leader.getService(ReplayQueue.class).renewLease(TestLeader.WORKER, job.jobId());
+    leader.advanceSeconds(9);
+    assertThat(leader.leaseJob()).isNull();
+
+    leader.advanceSeconds(2);
+    assertThat(leader.leaseJob()).isEqualTo(job);
+
+    leader.completeJob(job, Samples.createConfirmed("cause"));
+    leader.completeJob(job, REFUTED);
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void jobThatKeepsKillingWorkersBecomesInconclusive() throws IOException {
+    leader.submitWitness(createAnomaly(1));
+    for (int attempt = 0; attempt < LeaseService.MAX_EXPIRIES; attempt++) {
+      assertThat(leader.leaseJob()).isNotNull();
+      leader.advanceSeconds(11);
+    }
+
+    assertThat(leader.leaseJob()).isNull();
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+  }
+
+  private Witness leaseWitness() throws IOException {
+    return leader.leaseJob().candidate().witness();
+  }
+}

@@ -1,0 +1,120 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.Outcome;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Minimal witnesses, candidates and verdicts. */
+final class Samples {
+  static final String SERVICE = "inventory";
+  static final Verdict REFUTED = new Verdict.Refuted("equal to a serial order");
+  static final long WITNESS_MICROS = 1_799_366_000_000_000L;
+  private static final AtomicLong TRACE_IDS = new AtomicLong();
+
+  private Samples() {}
+
+  /** Returns a new occurrence of the signature on the key {@code key:SIGNATURE}. */
+  static Witness createWitness(long signature, long classId, Anomaly anomaly) {
+    return new Witness(
+        Signature.of(signature, 1, 2),
+        classId,
+        anomaly,
+        createResource(signature).hashKey(),
+        new EventId(TRACE_IDS.incrementAndGet(), StepPath.of(1)),
+        new EventId(TRACE_IDS.incrementAndGet(), StepPath.of(1)),
+        List.of(),
+        WITNESS_MICROS,
+        WITNESS_MICROS + 10);
+  }
+
+  static Witness createAnomaly(long signature) {
+    return createWitness(signature, 1, Anomaly.OVERWRITTEN_READ);
+  }
+
+  static Candidate createCandidate(
+      Witness witness, String service, String buildDigest, MissingEvidence... missing) {
+    List<Trace> traces =
+        Stream.of(witness.first(), witness.second())
+            .map(
+                id ->
+                    new Trace(
+                        id.traceId(),
+                        List.of(
+                            new Event(
+                                EventKind.COMMAND,
+                                new Origin(1, service, "pod", buildDigest),
+                                Site.of(
+                                    service,
+                                    "POST /reserve",
+                                    List.of(new CodeFrame("Stock", "reserve", "Stock.java", 12))),
+                                new Position(id.traceId(), Label.of(1), 0, 0, 0),
+                                new TaskState(1, false, 0, 0),
+                                new Operation(
+                                    Protocol.REDIS,
+                                    "redis",
+                                    Bytes.EMPTY,
+                                    Bytes.EMPTY,
+                                    Completion.REPLIED),
+                                List.of(
+                                    new Access(
+                                        createResource(witness.signature().patternId()),
+                                        AccessType.WRITE,
+                                        ValueSummary.UNKNOWN,
+                                        ValueSummary.ofNumber(1))),
+                                List.of()))))
+            .toList();
+    return new Candidate(witness, traces, List.of(missing));
+  }
+
+  static Verdict createConfirmed(Evidence evidence, String key, String... rootCauses) {
+    return new Verdict.Confirmed(
+        new Proof(
+            new Diagnosis(
+                Harm.LOST_UPDATE, key + " lost an update", List.of(key), List.of(rootCauses)),
+            evidence,
+            List.of(),
+            List.of(),
+            new Outcome("interleaved", List.of(), List.of(), List.of()),
+            List.of(),
+            List.of(new Origin(1, SERVICE, "pod", "build-1")),
+            List.of()));
+  }
+
+  static Verdict createConfirmed(String... rootCauses) {
+    return createConfirmed(Evidence.OBSERVED, "stock:7", rootCauses);
+  }
+
+  private static Resource createResource(long signature) {
+    return new Resource("redis", "key:" + signature, "");
+  }
+}

@@ -1,0 +1,115 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Priority;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Witness;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random histories give the same state on every replica, wherever a snapshot cuts the log. */
+class StateDeterminismTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void snapshotPlusLogSuffixEqualsTheLeader(long seed, @TempDir Path directory) throws IOException {
+    Random random = new Random(seed);
+    TestLeader leader = new TestLeader(directory.resolve("leader"));
+    for (int step = 0; step < 600; step++) {
+      runRandomStep(leader, random);
+    }
+
+    ControllerState replica = new ControllerState(directory.resolve("replica"));
+    replica.resetState();
+    for (byte[] command : leader.log) {
+      replica.applyCommand(command);
+      if (random.nextInt(30) == 0) {
+        byte[] snapshot = writeSnapshot(replica);
+        replica = new ControllerState(directory.resolve("replica"));
+        replica.readSnapshot(new ByteArrayInputStream(snapshot));
+      }
+    }
+
+    assertThat(writeSnapshot(replica)).isEqualTo(writeSnapshot(leader.state));
+    int reportCount = replica.getReports().listReports().size();
+    long candidateJobCount =
+        replica.getJobs().listJobs().stream()
+            .filter(job -> job.priority() != Priority.RERUN)
+            .count();
+    assertThat(directory.resolve("replica/proof").toFile().list())
+        .isNotEmpty()
+        .hasSize(reportCount);
+    assertThat(directory.resolve("replica/candidate").toFile().list())
+        .hasSize(reportCount + (int) candidateJobCount);
+  }
+
+  @Test
+  void unknownFormatVersionStopsTheReplica(@TempDir Path directory) {
+    ControllerState state = new ControllerState(directory);
+
+    assertThatThrownBy(() -> state.applyCommand(new byte[] {2, '{', '}'}))
+        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {2})))
+        .hasMessageContaining("format version 2");
+  }
+
+  private static void runRandomStep(TestLeader leader, Random random) throws IOException {
+    Witness witness =
+        Samples.createWitness(
+            random.nextInt(40),
+            random.nextInt(3),
+            random.nextBoolean() ? Anomaly.NONE : Anomaly.SHARED_CHECK);
+    switch (random.nextInt(8)) {
+      case 0 -> leader.advanceSeconds(1);
+      case 1 -> leader.reportWorker(TestLeader.WORKER, random.nextInt(2));
+      case 2 -> leader.offerWitness(witness);
+      case 3 ->
+          leader
+              .getService(CandidateSink.class)
+              .submitCandidate(
+                  Samples.createCandidate(
+                      witness,
+                      Samples.SERVICE,
+                      "build-2",
+                      new MissingEvidence(MissingEvidence.Cause.GAP, 1, 2, 3, "")));
+      case 4, 5 -> leader.submitWitness(witness);
+      default -> {
+        ReplayJob job = leader.leaseJob();
+        List<Verdict> verdicts =
+            List.of(
+                Samples.REFUTED,
+                new Verdict.Ordered("ordered"),
+                new Verdict.Inconclusive("reason", "remedy"),
+                Samples.createConfirmed(
+                    random.nextBoolean() ? Evidence.OBSERVED : Evidence.PREDICTED,
+                    "key",
+                    "cause-" + random.nextInt(50),
+                    "cause-" + random.nextInt(50)));
+        if (job != null) {
+          leader.completeJob(job, verdicts.get(random.nextInt(verdicts.size())));
+        }
+      }
+    }
+  }
+
+  private static byte[] writeSnapshot(ControllerState state) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    state.writeSnapshot(output);
+    return output.toByteArray();
+  }
+}

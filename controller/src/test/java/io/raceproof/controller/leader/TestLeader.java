@@ -1,0 +1,127 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.controller.raft.Consensus;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A leader whose commands apply at once, on a manual clock. It keeps the log for other replicas.
+ */
+final class TestLeader implements Consensus {
+  static final String WORKER = "worker";
+
+  final List<byte[]> log = new ArrayList<>();
+  final ControllerState state;
+  Instant now = Instant.parse("2027-01-08T00:00:00Z");
+  Configuration configuration = Configuration.EMPTY;
+  private LeaderServices services;
+
+  TestLeader(Path directory) throws IOException {
+    state = new ControllerState(directory);
+    state.resetState();
+    startTerm();
+  }
+
+  /** Discards everything that is not replicated. */
+  void startTerm() {
+    services = new LeaderServices(this, state, () -> configuration, () -> now);
+  }
+
+  <T> T getService(Class<T> type) {
+    return services.getService(type);
+  }
+
+  void advanceSeconds(int seconds) throws IOException {
+    for (int second = 0; second < seconds; second++) {
+      now = now.plusSeconds(1);
+      services.runMaintenance();
+    }
+  }
+
+  void reportWorker(String id, long buildFingerprint) throws IOException {
+    Member member = new Member(id, 1, Set.of(Role.SANDBOX), id, "http://" + id, "");
+    getService(NodeRegistry.class)
+        .reportNode(
+            new NodeReport(
+                member,
+                1,
+                new NodeReport.Sandbox(
+                    "bubblewrap", 2, Map.of(Samples.SERVICE, buildFingerprint))));
+  }
+
+  OfferDecision offerWitness(Witness witness) throws IOException {
+    return getService(CandidateSink.class)
+        .offerWitnesses(List.of(new WitnessOffer(witness, true, 1)))
+        .get(0);
+  }
+
+  void submitWitness(Witness witness) throws IOException {
+    getService(CandidateSink.class)
+        .submitCandidate(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+  }
+
+  ReplayJob leaseJob(String... warmServices) throws IOException {
+    return getService(ReplayQueue.class).leaseJob(WORKER, Set.of(warmServices));
+  }
+
+  void completeJob(ReplayJob job, Verdict verdict) throws IOException {
+    getService(ReplayQueue.class).completeJob(WORKER, job.jobId(), verdict);
+  }
+
+  void replayWitness(Witness witness, Verdict verdict) throws IOException {
+    submitWitness(witness);
+    completeJob(leaseJob(), verdict);
+  }
+
+  List<Finding> listFindings() throws IOException {
+    return getService(FindingStore.class).listFindings(FindingQuery.ofState(null)).findings();
+  }
+
+  Finding getOnlyFinding() throws IOException {
+    assertThat(listFindings()).hasSize(1);
+    return listFindings().get(0);
+  }
+
+  ClusterStatus getStatus() throws IOException {
+    return getService(StatusSource.class).getStatus();
+  }
+
+  @Override
+  public String getNodeId() {
+    return "leader";
+  }
+
+  @Override
+  public void submitCommand(byte[] command) throws IOException {
+    log.add(command);
+    state.applyCommand(command);
+  }
+
+  @Override
+  public void awaitReadIndex() {}
+}

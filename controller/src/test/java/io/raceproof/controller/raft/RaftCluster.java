@@ -1,0 +1,172 @@
+package io.raceproof.controller.raft;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.protocol.io.Directories;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real Ratis servers on real disks, connected by an in-process transport. */
+final class RaftCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
+
+  private final Path directory;
+  private final List<Voter> voters;
+  private final Map<String, RaftNode> nodes = new ConcurrentHashMap<>();
+  private final Map<String, CommandList> states = new ConcurrentHashMap<>();
+  private final ExecutorService network = Executors.newCachedThreadPool();
+
+  RaftCluster(Path directory, String... ids) throws IOException {
+    this.directory = directory;
+    voters = Stream.of(ids).map(id -> new Voter(id, id)).toList();
+    startNodes(ids);
+  }
+
+  void startNodes(String... ids) throws IOException {
+    for (String id : ids) {
+      states.put(id, new CommandList());
+      nodes.put(
+          id,
+          new RaftNode(
+              new RaftSettings(id, voters, directory.resolve(id), ELECTION_TIMEOUT),
+              this::sendRequest,
+              states.get(id)));
+    }
+  }
+
+  void stopNodes(String... ids) throws IOException {
+    for (String id : ids) {
+      nodes.remove(id).close();
+    }
+  }
+
+  RaftNode getNode(String id) {
+    return nodes.get(id);
+  }
+
+  Optional<RaftNode> findLeader() {
+    return nodes.values().stream().filter(RaftNode::isLeader).findFirst();
+  }
+
+  /** Commits the numbers from {@code start} to {@code end}, exclusive. */
+  void commitRange(int start, int end) {
+    for (int number = start; number < end; number++) {
+      byte[] command = {(byte) number};
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .pollDelay(Duration.ZERO)
+          .ignoreExceptions()
+          .untilAsserted(() -> findLeader().orElseThrow().submitCommand(command));
+    }
+  }
+
+  void waitForCommands(IntStream expected, String... ids) {
+    List<Integer> numbers = expected.boxed().toList();
+    for (String id : ids) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                assertThat(states.get(id).numbers).as("commands of %s", id).isEqualTo(numbers);
+                assertThat(getNode(id).getStatus().recovered()).isTrue();
+              });
+    }
+  }
+
+  void backUpDisk(String id) throws IOException {
+    stopNodes(id);
+    Path source = directory.resolve(id);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(id + ".backup").resolve(source.relativize(path)));
+      }
+    }
+    startNodes(id);
+  }
+
+  void restoreDisk(String id) throws IOException {
+    eraseDisk(id);
+    Files.move(directory.resolve(id + ".backup"), directory.resolve(id));
+  }
+
+  void eraseDisk(String id) {
+    Directories.deleteTree(directory.resolve(id));
+  }
+
+  /**
+   * Handles the request on another thread, so that interrupting the sender cannot reach the
+   * receiver.
+   */
+  private byte[] sendRequest(String address, PeerMethod method, byte[] request, Duration timeout)
+      throws IOException {
+    try {
+      return network
+          .submit(
+              () ->
+                  requireNonNull(nodes.get(address), "node is down")
+                      .handlePeerRequest(method, request))
+          .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(e);
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopNodes(nodes.keySet().toArray(String[]::new));
+    network.shutdownNow();
+  }
+
+  /** Ignores a repeated number, because a retried command may be committed twice. */
+  private static final class CommandList implements ReplicatedState {
+    private final CopyOnWriteArrayList<Integer> numbers = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void applyCommand(byte[] command) {
+      numbers.addIfAbsent((int) command[0]);
+    }
+
+    @Override
+    public void writeSnapshot(OutputStream output) throws IOException {
+      for (int number : numbers) {
+        output.write(number);
+      }
+    }
+
+    @Override
+    public void readSnapshot(InputStream input) throws IOException {
+      resetState();
+      for (byte number : input.readAllBytes()) {
+        numbers.add((int) number);
+      }
+    }
+
+    @Override
+    public void resetState() {
+      numbers.clear();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.raceproof.controller.raft;
+
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Concurrent, because most of the time passes in Ratis's shutdown delay. */
+@Execution(ExecutionMode.CONCURRENT)
+class RaftNodeTest {
+  @TempDir Path directory;
+  private RaftCluster cluster;
+
+  @BeforeEach
+  void commitFirstHalf() throws IOException {
+    cluster = new RaftCluster(directory, "a", "b", "c");
+    cluster.commitRange(0, 50);
+    cluster.waitForCommands(IntStream.range(0, 50), "a", "b", "c");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void staleMajorityWaitsForTheVoterWithTheCommittedEntries() throws IOException {
+    startStaleMajority();
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(RaftCluster.TIMEOUT)
+        .until(() -> cluster.findLeader().isEmpty());
+
+    cluster.startNodes("a");
+
+    cluster.waitForCommands(IntStream.range(0, 100), "a", "b", "c");
+  }
+
+  /** The same history without the recovery quorum, which is how unmodified Ratis behaves. */
+  @Test
+  void overrideElectsTheStaleMajorityAndLosesHalfOfTheEntries() throws IOException {
+    startStaleMajority();
+
+    cluster.getNode("b").overrideRecovery();
+    cluster.getNode("c").overrideRecovery();
+    cluster.commitRange(100, 101);
+
+    cluster.waitForCommands(IntStream.concat(IntStream.range(0, 50), IntStream.of(100)), "b", "c");
+  }
+
+  @Test
+  void wholeClusterRestartKeepsTheOnlySurvivingLog() throws IOException {
+    cluster.stopNodes("a", "b", "c");
+    cluster.eraseDisk("a");
+    cluster.eraseDisk("b");
+    cluster.startNodes("a", "b");
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(RaftCluster.TIMEOUT)
+        .until(() -> cluster.findLeader().isEmpty());
+
+    cluster.startNodes("c");
+
+    cluster.waitForCommands(IntStream.range(0, 50), "a", "b", "c");
+  }
+
+  @Test
+  void everyDiskCanBeReplacedInTurnWithoutNewCommands() throws IOException {
+    for (String id : List.of("a", "b", "c")) {
+      cluster.stopNodes(id);
+      cluster.eraseDisk(id);
+      cluster.startNodes(id);
+      cluster.waitForCommands(IntStream.range(0, 50), "a", "b", "c");
+    }
+  }
+
+  @Test
+  void followerCatchesUpAfterCorruptionInItsLog() throws IOException {
+    String id = cluster.getNode("a").isLeader() ? "b" : "a";
+    cluster.stopNodes(id);
+    try (Stream<Path> paths = Files.walk(directory.resolve(id))) {
+      for (Path file : paths.toList()) {
+        if (file.getFileName().toString().startsWith("snapshot.")) {
+          Files.delete(file);
+        } else if (file.getFileName().toString().startsWith("log_inprogress")) {
+          byte[] bytes = Files.readAllBytes(file);
+          bytes[bytes.length / 2] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+
+    cluster.startNodes(id);
+    cluster.commitRange(50, 60);
+    cluster.waitForCommands(IntStream.range(0, 60), id);
+    cluster.stopNodes(id);
+    cluster.startNodes(id);
+
+    cluster.waitForCommands(IntStream.range(0, 60), id);
+  }
+
+  @Test
+  void addedVoterReplacesARemovedOne() throws IOException {
+    cluster.stopNodes("a");
+    cluster.startNodes("d");
+    await()
+        .atMost(RaftCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                cluster
+                    .findLeader()
+                    .orElseThrow()
+                    .changeVoters(
+                        voters -> Stream.of("b", "c", "d").map(id -> new Voter(id, id)).toList()));
+    cluster.waitForCommands(IntStream.range(0, 50), "d");
+
+    cluster.stopNodes("b");
+    cluster.commitRange(50, 60);
+    cluster.eraseDisk("b");
+    cluster.startNodes("b");
+
+    cluster.waitForCommands(IntStream.range(0, 60), "b", "c", "d");
+  }
+
+  /**
+   * Only a and b commit the second half. Then b returns on its old disk, beside c, while a is down.
+   */
+  private void startStaleMajority() throws IOException {
+    cluster.backUpDisk("b");
+    cluster.waitForCommands(IntStream.range(0, 50), "b");
+    cluster.stopNodes("c");
+    cluster.commitRange(50, 100);
+    cluster.stopNodes("a", "b");
+    cluster.restoreDisk("b");
+    cluster.startNodes("b", "c");
+  }
+}

@@ -1,0 +1,141 @@
+package io.raceproof.server.api;
+
+import io.javalin.Javalin;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.util.JavalinException;
+import io.raceproof.controller.Controller;
+import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.rpc.ApiError;
+import io.raceproof.server.rpc.ControlClient;
+import io.raceproof.server.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's HTTP port: the public API, the web UI, metrics, and the traffic between nodes.
+ * Thread-safe.
+ */
+public final class ApiServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+  private static final long IDLE_TIMEOUT_MILLIS = 300_000;
+
+  private final Javalin javalin;
+
+  /**
+   * What the routes serve.
+   *
+   * @param controller null without the controller role
+   */
+  public record Backend(
+      ControlClient control,
+      @Nullable Controller controller,
+      ConfigurationSource configuration,
+      BooleanSupplier readiness) {
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(8);
+
+    /** Returns a controller interface whose calls wait for an election in progress. */
+    <T> T getLeader(Class<T> type) {
+      return control.createProxy(type, LEADER_TIMEOUT);
+    }
+
+    Controller requireController() {
+      if (controller == null) {
+        throw new IllegalArgumentException("this node does not have the controller role");
+      }
+      return controller;
+    }
+  }
+
+  /** Starts listening: with TLS and tokens if {@code credentials} is not null. */
+  public ApiServer(InetSocketAddress address, @Nullable Credentials credentials, Backend backend)
+      throws IOException {
+    AccessControl accessControl = new AccessControl(credentials);
+    SSLContext tlsContext = credentials == null ? null : credentials.createNodeContext();
+    javalin =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.http.maxRequestSize = CompressedJson.MAX_DECOMPRESSED_BYTES;
+              config.jetty.port = address.getPort();
+              config.jetty.addConnector(
+                  (server, http) -> {
+                    ServerConnector connector = createConnector(server, http, tlsContext);
+                    connector.setHost(address.getAddress().getHostAddress());
+                    connector.setPort(address.getPort());
+                    connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
+                    return connector;
+                  });
+              config.routes.beforeMatched(accessControl::checkRequest);
+              config.routes.exception(
+                  HttpResponseException.class,
+                  (e, context) -> sendError(context, e.getStatus(), e));
+              config.routes.exception(
+                  Exception.class, (e, context) -> sendError(context, ApiError.getStatus(e), e));
+              new FindingRoutes(backend).addRoutes(config.routes);
+              new ClusterRoutes(backend).addRoutes(config.routes);
+              new NodeRoutes(backend).addRoutes(config.routes);
+            });
+    try {
+      javalin.start();
+    } catch (JavalinException e) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private static ServerConnector createConnector(
+      Server server, HttpConfiguration http, @Nullable SSLContext tlsContext) {
+    if (tlsContext == null) {
+      return new ServerConnector(server, 1, 1, new HttpConnectionFactory(http));
+    }
+    SslContextFactory.Server tls = new SslContextFactory.Server();
+    tls.setSslContext(tlsContext);
+    // Health probes address a pod by an IP address that the certificate does not name.
+    http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    return new ServerConnector(
+        server, 1, 1, new SslConnectionFactory(tls, "HTTP/1.1"), new HttpConnectionFactory(http));
+  }
+
+  static void sendJson(Context context, Object value) {
+    context.contentType("application/json").result(Json.encodeValue(value));
+  }
+
+  private static void sendError(Context context, int status, Exception exception) {
+    if (status == 500) {
+      LOG.error("{} {} failed", context.method(), context.path(), exception);
+    }
+    sendJson(
+        context.status(status),
+        new ApiError(Objects.requireNonNullElse(exception.getMessage(), exception.toString())));
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+}

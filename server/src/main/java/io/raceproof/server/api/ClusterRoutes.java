@@ -1,0 +1,97 @@
+package io.raceproof.server.api;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.raceproof.protocol.cluster.ControllerGroup;
+import io.raceproof.protocol.cluster.EmitterRoster;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.NodeStatus;
+import java.io.IOException;
+import java.util.NoSuchElementException;
+
+/** The cluster's status, emitters and membership. The leader answers each of these. */
+final class ClusterRoutes {
+  private final StatusSource status;
+  private final EmitterRoster roster;
+  private final NodeRegistry nodes;
+  private final ControllerGroup controllers;
+
+  ClusterRoutes(ApiServer.Backend backend) {
+    status = backend.getLeader(StatusSource.class);
+    roster = backend.getLeader(EmitterRoster.class);
+    nodes = backend.getLeader(NodeRegistry.class);
+    controllers = backend.getLeader(ControllerGroup.class);
+  }
+
+  void addRoutes(RoutesConfig routes) {
+    routes.get(
+        "/api/v1/status",
+        context -> ApiServer.sendJson(context, status.getStatus()),
+        Permission.READ);
+    routes.get(
+        "/api/v1/emitters",
+        context -> ApiServer.sendJson(context, status.getStatus().emitters()),
+        Permission.READ);
+    routes.post("/api/v1/emitters/retire", this::retireEmitter, Permission.ADMINISTER);
+    routes.post("/api/v1/emitters/sync", this::syncEmitters, Permission.ADMINISTER);
+    routes.post(
+        "/api/v1/nodes/{id}/drain", context -> setDraining(context, true), Permission.ADMINISTER);
+    routes.delete(
+        "/api/v1/nodes/{id}/drain", context -> setDraining(context, false), Permission.ADMINISTER);
+    routes.delete("/api/v1/nodes/{id}", this::removeNode, Permission.ADMINISTER);
+    routes.post("/api/v1/nodes/{id}/promote", this::addController, Permission.ADMINISTER);
+  }
+
+  private void retireEmitter(Context context) throws IOException {
+    ApiServer.sendJson(
+        context,
+        roster.retireEmitter(
+            Json.decodeValue(context.bodyAsBytes(), ApiRequests.RetireEmitter.class).id()));
+  }
+
+  private void syncEmitters(Context context) throws IOException {
+    var request = Json.decodeValue(context.bodyAsBytes(), ApiRequests.SyncEmitters.class);
+    ApiServer.sendJson(context, roster.syncEmitters(request.liveInstanceIds(), request.listedAt()));
+  }
+
+  private void setDraining(Context context, boolean draining) throws IOException {
+    nodes.setDraining(context.pathParam("id"), draining);
+    context.status(204);
+  }
+
+  private void removeNode(Context context) throws IOException {
+    String id = context.pathParam("id");
+    NodeStatus node =
+        status
+            .getStatus()
+            .findNode(id)
+            .orElseThrow(() -> new NoSuchElementException("no node has the id " + id));
+    if (node.state() != NodeStatus.State.DOWN) {
+      throw new IllegalArgumentException("node " + id + " is running; drain and stop it first");
+    }
+    controllers.removeController(id);
+    nodes.removeNode(id);
+    context.status(204);
+  }
+
+  private void addController(Context context) throws IOException {
+    String id = context.pathParam("id");
+    NodeStatus node =
+        status
+            .getStatus()
+            .findNode(id)
+            .filter(
+                found ->
+                    found.roles().contains(Role.CONTROLLER)
+                        && found.state() != NodeStatus.State.DOWN)
+            .orElseThrow(
+                () ->
+                    new NoSuchElementException(
+                        "no running node with the controller role has the id " + id));
+    controllers.addController(id, node.api());
+    context.status(204);
+  }
+}

@@ -1,0 +1,115 @@
+package io.raceproof.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.FindingPage;
+import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.server.config.EnumNames;
+import io.raceproof.server.report.ReportFormat;
+import io.raceproof.server.ui.CoveragePage;
+import io.raceproof.server.ui.FindingDetailPage;
+import io.raceproof.server.ui.FindingListPage;
+import java.io.IOException;
+
+/** Findings, as JSON, reports, bundles and web pages. */
+final class FindingRoutes {
+  private final FindingStore findings;
+  private final StatusSource status;
+
+  FindingRoutes(ApiServer.Backend backend) {
+    findings = backend.getLeader(FindingStore.class);
+    status = backend.getLeader(StatusSource.class);
+  }
+
+  void addRoutes(RoutesConfig routes) {
+    routes.get("/api/v1/findings", this::listFindings, Permission.READ);
+    routes.get("/api/v1/findings/{id}", this::sendReport, Permission.READ);
+    routes.get("/api/v1/findings/{id}/bundle", this::sendBundle, Permission.READ);
+    routes.get(
+        "/",
+        context -> {
+          FindingQuery query = parseQuery(context, FindingListPage.PAGE_SIZE);
+          sendPage(
+              context,
+              FindingListPage.renderPage(
+                  query, findings.listFindings(query), status.getStatus().alerts()));
+        },
+        Permission.READ);
+    routes.get(
+        "/findings/{id}",
+        context ->
+            sendPage(
+                context,
+                FindingDetailPage.renderPage(findings.getFinding(context.pathParam("id")))),
+        Permission.READ);
+    routes.get(
+        "/coverage",
+        context -> sendPage(context, CoveragePage.renderPage(status.getStatus())),
+        Permission.READ);
+  }
+
+  private void listFindings(Context context) throws IOException {
+    FindingPage page = findings.listFindings(parseQuery(context, Integer.MAX_VALUE));
+    ApiServer.sendJson(
+        context.header("X-Total-Count", Integer.toString(page.matchCount())), page.findings());
+  }
+
+  private void sendReport(Context context) throws IOException {
+    ReportFormat format =
+        EnumNames.parseConstant(
+            ReportFormat.class, "format", getParameter(context, "format", "json"));
+    context
+        .result(format.renderReport(findings.getFinding(context.pathParam("id"))).getBytes(UTF_8))
+        .contentType(format.getContentType());
+  }
+
+  private void sendBundle(Context context) throws IOException {
+    Bundle bundle = findings.getBundle(context.pathParam("id"));
+    context
+        .contentType("application/octet-stream")
+        .header(
+            "Content-Disposition",
+            "attachment; filename=" + bundle.finding().id() + BundleFile.EXTENSION)
+        .result(BundleFile.encodeBundle(bundle));
+  }
+
+  private static void sendPage(Context context, String page) {
+    context.contentType(ReportFormat.HTML.getContentType()).result(page.getBytes(UTF_8));
+  }
+
+  private static FindingQuery parseQuery(Context context, int defaultLimit) {
+    String state = getParameter(context, "state", "confirmed");
+    String harm = getParameter(context, "harm", "");
+    return new FindingQuery(
+        state.equalsIgnoreCase("all")
+            ? null
+            : EnumNames.parseConstant(FindingState.class, "state", state),
+        harm.isEmpty() ? null : EnumNames.parseConstant(Harm.class, "harm", harm),
+        getParameter(context, "service", ""),
+        getParameter(context, "text", ""),
+        parseCount(context, "offset", 0),
+        parseCount(context, "limit", defaultLimit));
+  }
+
+  private static int parseCount(Context context, String name, int defaultValue) {
+    String text = getParameter(context, name, Integer.toString(defaultValue));
+    try {
+      return Integer.parseInt(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(name + " must be an integer, found '" + text + "'", e);
+    }
+  }
+
+  private static String getParameter(Context context, String name, String defaultValue) {
+    String value = context.queryParam(name);
+    return value == null || value.isBlank() ? defaultValue : value.strip();
+  }
+}

@@ -1,0 +1,82 @@
+package io.raceproof.server.api;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.raceproof.controller.raft.PeerMethod;
+import io.raceproof.server.config.EnumNames;
+import io.raceproof.server.document.Resources;
+import io.raceproof.server.rpc.ControlMethod;
+import io.raceproof.server.rpc.NodeClient;
+import java.io.IOException;
+
+/**
+ * The routes that concern this node alone: health, metrics, its configuration and its controller.
+ */
+final class NodeRoutes {
+  private final ApiServer.Backend backend;
+
+  NodeRoutes(ApiServer.Backend backend) {
+    this.backend = backend;
+  }
+
+  void addRoutes(RoutesConfig routes) {
+    routes.get("/healthz", context -> context.result("ok\n"), Permission.PUBLIC);
+    routes.get("/readyz", this::sendReadiness, Permission.PUBLIC);
+    routes.get(
+        "/openapi.yaml",
+        context ->
+            context.contentType("application/yaml").result(Resources.readText("openapi.yaml")),
+        Permission.PUBLIC);
+    routes.get(
+        "/metrics",
+        context -> context.contentType(Metrics.CONTENT_TYPE).result(Metrics.scrapeMetrics(backend)),
+        Permission.READ);
+    routes.post(
+        "/api/v1/configuration/reload",
+        context -> {
+          backend.configuration().reloadFiles();
+          context.status(204);
+        },
+        Permission.ADMINISTER);
+    routes.get(
+        "/api/v1/controller",
+        context ->
+            ApiServer.sendJson(context, backend.requireController().getRaftNode().getStatus()),
+        Permission.READ);
+    routes.post(
+        "/api/v1/controller/override-recovery",
+        context -> {
+          backend.requireController().getRaftNode().overrideRecovery();
+          context.status(204);
+        },
+        Permission.ADMINISTER);
+    routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
+    routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);
+  }
+
+  private void sendReadiness(Context context) throws IOException {
+    if (!backend.readiness().getAsBoolean()) {
+      throw new IOException("this node has not reached a controller leader recently");
+    }
+    context.result("ok\n");
+  }
+
+  private void handleRaftRequest(Context context) throws IOException {
+    PeerMethod method =
+        EnumNames.parseConstant(PeerMethod.class, "Raft method", context.pathParam("method"));
+    context
+        .result(
+            backend
+                .requireController()
+                .getRaftNode()
+                .handlePeerRequest(method, context.bodyAsBytes()))
+        .contentType("application/octet-stream");
+  }
+
+  private void handleControlRequest(Context context) throws IOException {
+    ControlMethod method = ControlMethod.parseName(context.pathParam("method"));
+    context
+        .result(method.handleRequest(backend.requireController(), context.bodyAsBytes()))
+        .contentType("application/json");
+  }
+}

@@ -1,0 +1,21 @@
+package io.raceproof.server.api;
+
+import io.javalin.security.RouteRole;
+import io.raceproof.server.security.TokenKind;
+
+/** Who may call a route. A route without a permission is closed to all. */
+enum Permission implements RouteRole {
+  PUBLIC,
+  READ,
+  ADMINISTER,
+  PEER;
+
+  boolean isGrantedTo(TokenKind kind) {
+    return switch (this) {
+      case PUBLIC -> true;
+      case READ -> kind == TokenKind.READER || kind == TokenKind.ADMIN;
+      case ADMINISTER -> kind == TokenKind.ADMIN;
+      case PEER -> kind == TokenKind.PEER;
+    };
+  }
+}

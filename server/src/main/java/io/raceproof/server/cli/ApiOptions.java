@@ -1,0 +1,79 @@
+package io.raceproof.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.TokenKind;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that select a cluster, and requests to it. */
+final class ApiOptions {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--api",
+      paramLabel = "URL",
+      split = ",",
+      defaultValue = "${env:RACEPROOF_API:-127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402}",
+      description =
+          "Any node's API; several are tried in turn. Default: $RACEPROOF_API, or the local cluster on port 7400.")
+  List<String> addresses = new ArrayList<>();
+
+  @Mixin CredentialsOption credentialsOption = new CredentialsOption();
+
+  private @Nullable NodeClient client;
+
+  static String encodeSegment(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  byte[] fetchResource(String path) throws IOException {
+    return sendRequest("GET", path, null);
+  }
+
+  ClusterStatus fetchStatus() throws IOException {
+    return Json.decodeValue(fetchResource("status"), ClusterStatus.class);
+  }
+
+  /** {@code path} is relative to {@code /api/v1/}. */
+  byte[] sendRequest(String method, String path, @Nullable Object body) throws IOException {
+    if (client == null) {
+      Credentials credentials = credentialsOption.getCredentials();
+      client =
+          new NodeClient(
+              credentials,
+              credentials != null && credentials.hasToken(TokenKind.ADMIN)
+                  ? TokenKind.ADMIN
+                  : TokenKind.READER);
+    }
+    var request =
+        new NodeClient.Request(
+            method,
+            "/api/v1/" + path,
+            body == null ? Bytes.EMPTY : Bytes.wrap(Json.encodeValue(body)),
+            TIMEOUT);
+    List<String> failures = new ArrayList<>();
+    for (String address : addresses) {
+      try {
+        return client.sendRequest(credentialsOption.parseApiUrl(address).toString(), request);
+      } catch (ConnectException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    throw new IOException(
+        String.join("; ", failures)
+            + ". Start a cluster with `raceproof cluster start`, or pass --api");
+  }
+}

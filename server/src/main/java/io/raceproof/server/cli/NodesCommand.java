@@ -1,0 +1,98 @@
+package io.raceproof.server.cli;
+
+import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.server.rpc.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "nodes",
+    description = "Drains, removes, promotes or recovers nodes. `status` lists them.")
+final class NodesCommand {
+  private static final String ID_DESCRIPTION = "The node's id.";
+
+  @Command(
+      name = "drain",
+      description = "Moves a collector's work to the others, and returns once it can be stopped.")
+  void drainNode(
+      @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id,
+      @Option(
+              names = "--timeout-seconds",
+              paramLabel = "S",
+              defaultValue = "300",
+              description = "Default: ${DEFAULT-VALUE}.")
+          int timeoutSeconds,
+      @Mixin ApiOptions api)
+      throws IOException {
+    api.sendRequest("POST", getPath(id) + "/drain", null);
+    Terminal.printProgress("draining " + id);
+    if (!Polling.waitUntil(
+        Duration.ofSeconds(timeoutSeconds),
+        () ->
+            api.fetchStatus()
+                .findNode(id)
+                .filter(node -> node.state() == NodeStatus.State.DRAINED)
+                .isPresent())) {
+      throw new IOException(id + " is still draining after " + timeoutSeconds + " s");
+    }
+    Terminal.printText(id + " is drained and can be stopped.");
+  }
+
+  @Command(name = "undrain", description = "Returns a drained collector to service.")
+  void undrainNode(
+      @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
+      throws IOException {
+    api.sendRequest("DELETE", getPath(id) + "/drain", null);
+    Terminal.printText(id + " is in service.");
+  }
+
+  @Command(
+      name = "remove",
+      description = "Forgets a stopped node. A controller also loses its vote.")
+  void removeNode(
+      @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
+      throws IOException {
+    api.sendRequest("DELETE", getPath(id), null);
+    Terminal.printText(id + " is removed.");
+  }
+
+  @Command(
+      name = "promote",
+      description =
+          "Gives a vote to a running controller that its own --controllers does not list.")
+  void promoteNode(
+      @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
+      throws IOException {
+    api.sendRequest("POST", getPath(id) + "/promote", null);
+    Terminal.printText(id + " is a voting controller.");
+  }
+
+  @Command(
+      name = "recover",
+      description =
+          "Shows the Raft state of the controller at --api, or overrides its wait for missing controllers.")
+  void recoverController(
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Continue from the reachable controllers' logs. Findings that only a missing controller holds are lost.")
+          boolean acceptDataLoss,
+      @Mixin ApiOptions api)
+      throws IOException {
+    if (api.addresses.size() != 1) {
+      throw new IllegalArgumentException("--api must name the one controller to recover");
+    }
+    if (acceptDataLoss) {
+      api.sendRequest("POST", "controller/override-recovery", null);
+    }
+    Terminal.printBytes(api.fetchResource("controller"));
+  }
+
+  private static String getPath(String id) {
+    return "nodes/" + ApiOptions.encodeSegment(id);
+  }
+}

@@ -1,0 +1,78 @@
+package io.raceproof.server.cli;
+
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.replay.worker.SandboxOptions;
+import io.raceproof.server.local.Installation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The node options that {@code cluster start} passes on. */
+final class TuningOptions {
+  @Option(
+      names = "--sandbox-slots",
+      paramLabel = "N",
+      description = "Concurrent replays. Default: one per two cores, within half of the memory.")
+  @Nullable Integer slotCount;
+
+  @Option(
+      names = "--horizon-seconds",
+      paramLabel = "S",
+      description =
+          "The longest time between a read and the write based on it. Default: ${DEFAULT-VALUE}.")
+  long horizonSeconds = CollectorSettings.DEFAULT.horizon().toSeconds();
+
+  @Option(
+      names = "--window-deadline-seconds",
+      paramLabel = "S",
+      description = "The delay from which a batch is late. Default: ${DEFAULT-VALUE}.")
+  long windowDeadlineSeconds = CollectorSettings.DEFAULT.windowDeadline().toSeconds();
+
+  @Option(
+      names = "--max-log-mib",
+      paramLabel = "N",
+      description =
+          "The log size from which a collector refuses batches. Default: ${DEFAULT-VALUE}.")
+  long maxLogMebibytes = CollectorSettings.DEFAULT.maxLogBytes() >> 20;
+
+  /** Only the demo sets this: its services have no outside dependency that a replay could reach. */
+  @Option(names = "--allow-unisolated-demo", hidden = true)
+  boolean allowUnisolated;
+
+  CollectorSettings toCollectorSettings() {
+    CollectorSettings defaults = CollectorSettings.DEFAULT;
+    return defaults
+        .withRetention(
+            Duration.ofSeconds(horizonSeconds),
+            Duration.ofSeconds(windowDeadlineSeconds),
+            defaults.recoveryTime())
+        .withMaxLogBytes(maxLogMebibytes << 20);
+  }
+
+  SandboxOptions toSandboxOptions(Path workDirectory) {
+    SandboxOptions options =
+        SandboxOptions.createDefault(Installation.getCurrent().getAgentJar(), workDirectory);
+    options = slotCount == null ? options : options.withSlotCount(slotCount);
+    return allowUnisolated ? options.withUnisolatedFallback() : options;
+  }
+
+  List<String> toArguments() {
+    CollectorSettings settings = toCollectorSettings();
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--horizon-seconds=" + settings.horizon().toSeconds(),
+                "--window-deadline-seconds=" + settings.windowDeadline().toSeconds(),
+                "--max-log-mib=" + maxLogMebibytes));
+    if (slotCount != null) {
+      arguments.add("--sandbox-slots=" + slotCount);
+    }
+    if (allowUnisolated) {
+      arguments.add("--allow-unisolated-demo");
+    }
+    return arguments;
+  }
+}

@@ -1,0 +1,211 @@
+package io.raceproof.server.config;
+
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.config.Suppression;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads a configuration file. Each error is an {@link IllegalArgumentException} that names the line
+ * and the cause.
+ */
+final class ConfigurationParser {
+  static final Duration DEFAULT_STARTUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern DEPENDENCY_MATCH =
+      Pattern.compile("([A-Za-z*]+)\\s+(?:https?://)?(\\S+)");
+  private static final Pattern IDEMPOTENCY_KEY =
+      Pattern.compile("(?i)(header|field)\\s*:\\s*(\\S+)");
+  private static final Pattern DURATION = Pattern.compile("(?i)([1-9]\\d{0,5})\\s*(ms|s|m)?");
+  private static final Pattern SHELL_SYNTAX = Pattern.compile("[\"'\\\\$`|&;<>]");
+
+  private ConfigurationParser() {}
+
+  static ServerConfiguration parseFile(Path file) {
+    return YamlValue.readFile(file)
+        .map(ConfigurationParser::parseRoot)
+        .orElse(new ServerConfiguration(Configuration.EMPTY, null));
+  }
+
+  private static ServerConfiguration parseRoot(YamlValue root) {
+    YamlFields fields =
+        new YamlFields(
+            root, "services", "dependencies", "resources", "invariants", "suppressions", "webhook");
+    Declarations declarations =
+        new Declarations(
+            fields.parseList("dependencies", ConfigurationParser::parseDependency),
+            fields.parseList("resources", ConfigurationParser::parseResource),
+            fields.parseList("invariants", ConfigurationParser::parseInvariant));
+    Configuration configuration =
+        new Configuration(
+            fields.parseMap(
+                "services", UnaryOperator.identity(), ConfigurationParser::parseService),
+            declarations,
+            fields.parseList("suppressions", ConfigurationParser::parseSuppression));
+    return new ServerConfiguration(
+        configuration,
+        fields.findField("webhook").map(ConfigurationParser::parseWebhook).orElse(null));
+  }
+
+  private static ServiceEntry parseService(YamlValue value) {
+    YamlFields fields =
+        new YamlFields(
+            value,
+            "command",
+            "env",
+            "port",
+            "working_directory",
+            "owner",
+            "startup_timeout",
+            "credentials");
+    Path workingDirectory =
+        value
+            .file()
+            .toAbsolutePath()
+            .resolveSibling(
+                fields.findField("working_directory").map(YamlValue::asText).orElse("."));
+    return new ServiceEntry(
+        parseCommand(fields.requireField("command")),
+        fields.parseMap("env", UnaryOperator.identity(), YamlValue::asRawText),
+        workingDirectory.normalize().toString(),
+        fields.findField("port").map(port -> port.asInteger(1, 65535)).orElse(null),
+        fields.findField("owner").map(YamlValue::asText).orElse(null),
+        fields
+            .findField("startup_timeout")
+            .map(ConfigurationParser::parseDuration)
+            .orElse(DEFAULT_STARTUP_TIMEOUT),
+        fields.parseMap(
+            "credentials", header -> header.toLowerCase(Locale.ROOT), YamlValue::asText));
+  }
+
+  private static List<String> parseCommand(YamlValue value) {
+    if (value.isScalar()) {
+      if (SHELL_SYNTAX.matcher(value.asText()).find()) {
+        throw value.createError("no shell interprets the command; write its arguments as a list");
+      }
+      return List.of(value.asText().split("\\s+", -1));
+    }
+    if (value.asList().isEmpty()) {
+      throw value.createError("the command is empty");
+    }
+    return value.asList().stream().map(YamlValue::asRawText).toList();
+  }
+
+  private static Duration parseDuration(YamlValue value) {
+    Matcher matcher = matchText(value, DURATION, "a positive duration such as 90s or 2m");
+    long amount = Long.parseLong(matcher.group(1));
+    if ("ms".equalsIgnoreCase(matcher.group(2))) {
+      return Duration.ofMillis(amount);
+    }
+    return "m".equalsIgnoreCase(matcher.group(2))
+        ? Duration.ofMinutes(amount)
+        : Duration.ofSeconds(amount);
+  }
+
+  private static Dependency parseDependency(YamlValue value) {
+    YamlFields fields = new YamlFields(value, "match", "kind", "idempotency_key", "repeatable");
+    Matcher match =
+        matchText(
+            fields.requireField("match"),
+            DEPENDENCY_MATCH,
+            "a method and a glob over host:port/path, such as \"POST */v1/charges\"");
+    return new Dependency(
+        new Glob(match.group(1).toUpperCase(Locale.ROOT)),
+        new Glob(match.group(2)),
+        fields.requireField("kind").asEnum(Dependency.Kind.class),
+        fields
+            .findField("idempotency_key")
+            .map(ConfigurationParser::parseIdempotencyKey)
+            .orElse(Dependency.IdempotencyKey.DEFAULT),
+        fields.findField("repeatable").map(YamlValue::asBoolean).orElse(false));
+  }
+
+  private static Dependency.IdempotencyKey parseIdempotencyKey(YamlValue value) {
+    Matcher matcher = matchText(value, IDEMPOTENCY_KEY, "header:NAME or field:NAME");
+    return new Dependency.IdempotencyKey(
+        Dependency.IdempotencyKey.Location.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
+        matcher.group(2));
+  }
+
+  private static ResourceDeclaration parseResource(YamlValue value) {
+    YamlFields fields = new YamlFields(value, "keys", "kind");
+    return new ResourceDeclaration(
+        parseKeys(fields), fields.requireField("kind").asEnum(ResourceDeclaration.Kind.class));
+  }
+
+  private static Invariant parseInvariant(YamlValue value) {
+    YamlFields fields = new YamlFields(value, "name", "keys", "expression");
+    YamlValue expression = fields.requireField("expression");
+    Invariant invariant =
+        new Invariant(fields.requireField("name").asText(), parseKeys(fields), expression.asText());
+    // VALIDATE
+    return invariant;
+  }
+
+  private static Suppression parseSuppression(YamlValue value) {
+    YamlFields fields = new YamlFields(value, "keys", "reason", "expires");
+    return new Suppression(
+        parseKeys(fields),
+        fields.requireField("reason").asText(),
+        fields.findField("expires").map(ConfigurationParser::parseDate).orElse(null));
+  }
+
+  private static LocalDate parseDate(YamlValue value) {
+    try {
+      return LocalDate.parse(value.asText());
+    } catch (DateTimeParseException e) {
+      throw value.createTypeError("a date as YYYY-MM-DD");
+    }
+  }
+
+  private static ServerConfiguration.Webhook parseWebhook(YamlValue value) {
+    YamlFields fields = new YamlFields(value, "url", "secret", "public_url");
+    return new ServerConfiguration.Webhook(
+        parseUrl(fields.requireField("url")),
+        fields.findField("secret").map(YamlValue::asText).orElse(""),
+        fields
+            .findField("public_url")
+            .map(url -> parseUrl(url).toString().replaceFirst("/$", ""))
+            .orElse(""));
+  }
+
+  private static URI parseUrl(YamlValue value) {
+    try {
+      URI url = new URI(value.asText());
+      if (url.getHost() != null
+          && ("http".equalsIgnoreCase(url.getScheme())
+              || "https".equalsIgnoreCase(url.getScheme()))) {
+        return url;
+      }
+      throw value.createError("expected an http or https URL with a host");
+    } catch (URISyntaxException e) {
+      throw value.createError("invalid URL: " + e.getReason() + " at index " + e.getIndex());
+    }
+  }
+
+  private static Glob parseKeys(YamlFields fields) {
+    return new Glob(fields.requireField("keys").asText());
+  }
+
+  private static Matcher matchText(YamlValue value, Pattern pattern, String expected) {
+    Matcher matcher = pattern.matcher(value.asText());
+    if (!matcher.matches()) {
+      throw value.createTypeError(expected);
+    }
+    return matcher;
+  }
+}

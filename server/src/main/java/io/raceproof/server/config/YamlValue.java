@@ -1,0 +1,173 @@
+package io.raceproof.server.config;
+
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/**
+ * A node of a YAML document that knows its file, line and key path. Scalars keep their source text,
+ * so {@code 010} and {@code no} stay as written. Every error is an {@link
+ * IllegalArgumentException}.
+ */
+record YamlValue(Path file, String keyPath, Node node) {
+  /** Returns the root of {@code file}, or nothing if the file has no content. */
+  static Optional<YamlValue> readFile(Path file) {
+    String text = TextFiles.readText(file);
+    LoaderOptions options = new LoaderOptions();
+    options.setMergeOnCompose(true);
+    options.setMaxAliasesForCollections(10_000);
+    options.setCodePointLimit(TextFiles.MAX_FILE_BYTES);
+    try {
+      // JSON allows tabs as indentation, and never inside strings; YAML forbids them.
+      String source = text.stripLeading().startsWith("{") ? text.replace('\t', ' ') : text;
+      List<YamlValue> documents = new ArrayList<>();
+      new Yaml(options)
+          .composeAll(new StringReader(source))
+          .forEach(root -> documents.add(new YamlValue(file, "", root)));
+      documents.removeIf(YamlValue::isNull);
+      if (documents.size() > 1) {
+        throw documents.get(1).createError("expected one YAML document, found " + documents.size());
+      }
+      return documents.stream().findFirst();
+    } catch (MarkedYAMLException e) {
+      throw new IllegalArgumentException(
+          file
+              + ":"
+              + (e.getProblemMark().getLine() + 1)
+              + ": invalid YAML: "
+              + describeSyntaxError(e),
+          e);
+    } catch (YAMLException e) {
+      throw new IllegalArgumentException(file + ": invalid YAML: " + e.getMessage(), e);
+    }
+  }
+
+  private static String describeSyntaxError(MarkedYAMLException error) {
+    String context =
+        error.getContextMark() == null
+            ? ""
+            : " ("
+                + error.getContext()
+                + " on line "
+                + (error.getContextMark().getLine() + 1)
+                + ")";
+    String description = error.getProblem() + context;
+    return description.contains("alias")
+        ? description + "; a value that starts with * needs quotes"
+        : description;
+  }
+
+  IllegalArgumentException createError(String cause) {
+    return new IllegalArgumentException(
+        file + ":" + getLine() + ": " + (keyPath.isEmpty() ? "" : keyPath + ": ") + cause);
+  }
+
+  int getLine() {
+    return node.getStartMark().getLine() + 1;
+  }
+
+  boolean isNull() {
+    return node.getTag().equals(Tag.NULL);
+  }
+
+  boolean isScalar() {
+    return node instanceof ScalarNode;
+  }
+
+  /** Returns the scalar exactly as written. */
+  String asRawText() {
+    if (node instanceof ScalarNode scalar) {
+      return scalar.getValue();
+    }
+    throw createTypeError("a single value");
+  }
+
+  /** Returns the scalar without surrounding white space; it must not be empty. */
+  String asText() {
+    if (asRawText().isBlank()) {
+      throw createError("the value is empty");
+    }
+    return asRawText().strip();
+  }
+
+  int asInteger(int min, int max) {
+    String text = asText();
+    if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < min || Integer.parseInt(text) > max) {
+      throw createTypeError("an integer from " + min + " to " + max);
+    }
+    return Integer.parseInt(text);
+  }
+
+  boolean asBoolean() {
+    return switch (asText().toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
+      default -> throw createTypeError("true or false");
+    };
+  }
+
+  <E extends Enum<E>> E asEnum(Class<E> type) {
+    return EnumNames.findConstant(type, asText())
+        .orElseThrow(() -> createTypeError("one of " + EnumNames.listNames(type)));
+  }
+
+  List<YamlValue> asList() {
+    if (!(node instanceof SequenceNode sequence)) {
+      throw createTypeError("a list");
+    }
+    List<Node> items = sequence.getValue();
+    return IntStream.range(0, items.size())
+        .mapToObj(index -> new YamlValue(file, keyPath + "[" + index + "]", items.get(index)))
+        .toList();
+  }
+
+  /** One entry of a mapping. */
+  record MappingEntry(YamlValue key, YamlValue value) {}
+
+  /**
+   * Returns the entries by normalized key, in file order. Two equal normalized keys are an error.
+   */
+  Map<String, MappingEntry> asEntries(UnaryOperator<String> normalizeKey) {
+    if (!(node instanceof MappingNode mapping)) {
+      throw createTypeError("a mapping");
+    }
+    Map<String, MappingEntry> entries = new LinkedHashMap<>();
+    for (NodeTuple tuple : mapping.getValue()) {
+      YamlValue key = new YamlValue(file, keyPath, tuple.getKeyNode());
+      YamlValue value =
+          new YamlValue(
+              file,
+              keyPath.isEmpty() ? key.asText() : keyPath + "." + key.asText(),
+              tuple.getValueNode());
+      MappingEntry earlier =
+          entries.put(normalizeKey.apply(key.asText()), new MappingEntry(key, value));
+      if (earlier != null) {
+        throw key.createError("key '" + key.asText() + "' repeats line " + earlier.key().getLine());
+      }
+    }
+    return entries;
+  }
+
+  IllegalArgumentException createTypeError(String expected) {
+    String collection = node instanceof SequenceNode ? "a list" : "a mapping";
+    return createError(
+        "expected " + expected + ", found " + (isScalar() ? "'" + asRawText() + "'" : collection));
+  }
+}

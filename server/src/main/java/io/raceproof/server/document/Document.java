@@ -1,0 +1,98 @@
+package io.raceproof.server.document;
+
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.json.Json;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Content that renders as text, Markdown or HTML. Every string in it is plain text, never markup.
+ */
+public record Document(String title, List<Block> blocks) {
+  /** One part of a document. */
+  public sealed interface Block {
+    <T> T renderWith(Renderer<T> renderer);
+  }
+
+  /** Renders each kind of block in one format. */
+  public interface Renderer<T> {
+    T renderHeading(String text);
+
+    T renderParagraph(String text);
+
+    T renderCode(String text);
+
+    T renderTable(Table table);
+
+    default T renderSchedule(Schedule schedule) {
+      return renderTable(schedule.table());
+    }
+  }
+
+  public record Heading(String text) implements Block {
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderHeading(text);
+    }
+  }
+
+  public record Paragraph(String text) implements Block {
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderParagraph(text);
+    }
+  }
+
+  public record Code(String text) implements Block {
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderCode(text);
+    }
+  }
+
+  /** A cell may have several lines. Without {@code headers}, each row is a name and a value. */
+  public record Table(List<String> headers, List<List<String>> rows) implements Block {
+    /**
+     * Builds a table with one row per item. A null cell is empty, and an enum has its JSON name.
+     */
+    public static <I> Table of(
+        List<String> headers, Collection<I> items, Function<I, List<?>> toCells) {
+      return new Table(
+          headers,
+          items.stream()
+              .map(item -> toCells.apply(item).stream().map(Table::formatCell).toList())
+              .toList());
+    }
+
+    private static String formatCell(@Nullable Object value) {
+      if (value instanceof Collection<?> values) {
+        return values.stream().map(Table::formatCell).collect(Collectors.joining(", "));
+      }
+      if (value instanceof Instant instant) {
+        return instant.truncatedTo(ChronoUnit.SECONDS).toString();
+      }
+      return value instanceof Enum<?> constant
+          ? Json.formatEnum(constant)
+          : Objects.toString(value, "");
+    }
+
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderTable(this);
+    }
+  }
+
+  /** A proof's schedule: swim lanes in HTML, and {@code table} elsewhere. */
+  public record Schedule(Proof proof, Table table) implements Block {
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderSchedule(this);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.raceproof.server.document;
+
+import static j2html.TagCreator.body;
+import static j2html.TagCreator.dd;
+import static j2html.TagCreator.div;
+import static j2html.TagCreator.dl;
+import static j2html.TagCreator.dt;
+import static j2html.TagCreator.each;
+import static j2html.TagCreator.h1;
+import static j2html.TagCreator.h2;
+import static j2html.TagCreator.head;
+import static j2html.TagCreator.html;
+import static j2html.TagCreator.link;
+import static j2html.TagCreator.main;
+import static j2html.TagCreator.meta;
+import static j2html.TagCreator.p;
+import static j2html.TagCreator.pre;
+import static j2html.TagCreator.rawHtml;
+import static j2html.TagCreator.script;
+import static j2html.TagCreator.style;
+import static j2html.TagCreator.table;
+import static j2html.TagCreator.tbody;
+import static j2html.TagCreator.td;
+import static j2html.TagCreator.th;
+import static j2html.TagCreator.thead;
+import static j2html.TagCreator.title;
+import static j2html.TagCreator.tr;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import j2html.tags.DomContent;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+
+/**
+ * Renders self-contained HTML. j2html escapes all text, and the page's content security policy
+ * allows only its own style sheet and script.
+ */
+public final class HtmlRenderer implements Document.Renderer<DomContent> {
+  private static final String STYLE = Resources.readText("page.css");
+  private static final String SCRIPT = Resources.readText("schedule.js");
+  private static final String POLICY =
+      "default-src 'none'; base-uri 'none'; form-action 'self'; img-src data:; style-src '%s'; script-src '%s'"
+          .formatted(hashSource(STYLE), hashSource(SCRIPT));
+
+  public static String renderDocument(Document document) {
+    return renderPage(document.title(), main(renderContent(document)));
+  }
+
+  public static DomContent renderContent(Document document) {
+    HtmlRenderer renderer = new HtmlRenderer();
+    return each(h1(document.title()), each(document.blocks(), block -> block.renderWith(renderer)));
+  }
+
+  public static String renderPage(String pageTitle, DomContent... content) {
+    return "<!DOCTYPE html>\n"
+        + html(
+                head(
+                    meta().withCharset("utf-8"),
+                    meta().attr("http-equiv", "Content-Security-Policy").withContent(POLICY),
+                    meta().withName("viewport").withContent("width=device-width, initial-scale=1"),
+                    link().withRel("icon").withHref("data:,"),
+                    title(pageTitle + " - Raceproof"),
+                    style(rawHtml(STYLE))),
+                body(each(content), script(rawHtml(SCRIPT))))
+            .withLang("en")
+            .render()
+        + "\n";
+  }
+
+  @Override
+  public DomContent renderHeading(String heading) {
+    return h2(heading);
+  }
+
+  @Override
+  public DomContent renderParagraph(String paragraph) {
+    return p(paragraph);
+  }
+
+  @Override
+  public DomContent renderCode(String source) {
+    return pre(source);
+  }
+
+  @Override
+  public DomContent renderTable(Document.Table content) {
+    if (content.headers().isEmpty()) {
+      return dl(each(content.rows(), row -> div(dt(row.get(0)), dd(row.get(1)))));
+    }
+    return div(table(
+            thead(tr(each(content.headers(), name -> th(name)))),
+            tbody(each(content.rows(), row -> tr(each(row, cell -> td(cell)))))))
+        .withClass("panel");
+  }
+
+  @Override
+  public DomContent renderSchedule(Document.Schedule schedule) {
+    return new SwimLanes(schedule.proof()).renderLanes();
+  }
+
+  private static String hashSource(String source) {
+    try {
+      return "sha256-"
+          + Base64.getEncoder()
+              .encodeToString(MessageDigest.getInstance("SHA-256").digest(source.getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.raceproof.server.local;
+
+import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.config.LocalCatalog;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The files of this installation, which {@code bin/raceproof} names in system properties. */
+public record Installation(Path root, Path stateDirectory) {
+  static final String MAIN_CLASS = "io.raceproof.server.cli.Main";
+
+  public static Installation getCurrent() {
+    Path root = Path.of(System.getProperty("raceproof.root", "")).toAbsolutePath();
+    return new Installation(
+        root,
+        Path.of(System.getProperty("raceproof.home", root.resolve(".raceproof").toString()))
+            .toAbsolutePath());
+  }
+
+  public Path getAgentJar() {
+    return root.resolve("agent/target/raceproof-agent.jar");
+  }
+
+  public LocalCatalog getLocalCatalog() {
+    return new LocalCatalog(stateDirectory.resolve("catalog"));
+  }
+
+  public ConfigurationSource loadConfiguration(@Nullable Path file) {
+    return new ConfigurationSource(file, getLocalCatalog());
+  }
+
+  /** Returns the command that starts this program in a new JVM, without its arguments. */
+  List<String> createJavaCommand(List<String> jvmOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));
+    command.addAll(jvmOptions);
+    Pattern.compile("\\s+")
+        .splitAsStream(System.getenv().getOrDefault("RACEPROOF_JAVA_OPTS", ""))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(List.of("-Draceproof.root=" + root, "-Draceproof.home=" + stateDirectory));
+    command.addAll(
+        List.of(
+            "-cp",
+            root + "/server/target/raceproof-server.jar:" + root + "/server/target/lib/*",
+            MAIN_CLASS));
+    return command;
+  }
+}

@@ -1,0 +1,191 @@
+package io.raceproof.server.node;
+
+import io.raceproof.collector.DataPort;
+import io.raceproof.controller.Controller;
+import io.raceproof.controller.raft.Voter;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.concurrent.PeriodicTask;
+import io.raceproof.replay.worker.SandboxOptions;
+import io.raceproof.replay.worker.SandboxWorker;
+import io.raceproof.server.api.ApiServer;
+import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.rpc.ControlClient;
+import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.TokenKind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Wires one node's roles together. Components stop in the reverse order of their start.
+ * Thread-safe.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+
+  private final NodeOptions options;
+  private final ConfigurationSource configuration;
+  private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private Node(NodeOptions options, ConfigurationSource configuration) {
+    this.options = options;
+    this.configuration = configuration;
+  }
+
+  /** Returns once the node listens, which may be before the controllers have a leader. */
+  public static Node start(NodeOptions options, ConfigurationSource configuration)
+      throws IOException {
+    Node node = new Node(options, configuration);
+    try {
+      node.startComponents();
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private synchronized void startComponents() throws IOException {
+    Member member = options.member();
+    NodeOptions.Network network = options.network();
+    lockDataDirectory();
+    NodeClient client = new NodeClient(network.credentials(), TokenKind.PEER);
+    Controller controller =
+        member.roles().contains(Role.CONTROLLER) ? startController(client) : null;
+    ControlClient control =
+        new ControlClient(
+            client, options.controllers().stream().map(Voter::address).toList(), controller);
+    NodeReporter reporter =
+        new NodeReporter(
+            options, control.createProxy(NodeRegistry.class, Duration.ZERO), configuration);
+    components.push(
+        new ApiServer(
+            new InetSocketAddress(network.bindAddress(), network.apiPort()),
+            network.credentials(),
+            new ApiServer.Backend(control, controller, configuration, reporter::isReady)));
+    if (member.roles().contains(Role.COLLECTOR)) {
+      startCollector(control);
+    }
+    if (options.sandbox() != null) {
+      startSandboxWorker(control, options.sandbox(), reporter);
+    }
+    components.push(
+        PeriodicTask.start("node-report", NodeReporter.REPORT_INTERVAL, reporter::sendReport));
+    components.push(
+        PeriodicTask.start(
+            "controller-discovery", DISCOVERY_INTERVAL, control::refreshControllers));
+    components.push(
+        PeriodicTask.start("configuration-reload", RELOAD_INTERVAL, this::reloadConfiguration));
+    LOG.info("Node {} with roles {} listens on {}", member.id(), member.roles(), member.apiUrl());
+  }
+
+  private void lockDataDirectory() throws IOException {
+    Path file = Files.createDirectories(options.dataDirectory()).resolve("node.lock");
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    components.push(channel);
+    if (channel.tryLock() == null) {
+      throw new IllegalArgumentException(
+          "another node is using the data directory " + options.dataDirectory());
+    }
+  }
+
+  private Controller startController(NodeClient client) throws IOException {
+    Controller controller =
+        new Controller(
+            new Controller.Options(
+                options.member().id(),
+                options.controllers(),
+                options.dataDirectory().resolve("controller")),
+            client,
+            configuration::getConfiguration);
+    components.push(controller);
+    WebhookSender sender = new WebhookSender(options.member().apiUrl(), Clock.systemUTC());
+    components.push(
+        PeriodicTask.start(
+            "webhook",
+            WebhookSender.POLL_INTERVAL,
+            () -> {
+              Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
+              if (webhook.isPresent() && controller.isLeader()) {
+                sender.announceFindings(webhook.get(), controller.getService(FindingStore.class));
+              }
+            }));
+    return controller;
+  }
+
+  private void startCollector(ControlClient control) throws IOException {
+    NodeOptions.Network network = options.network();
+    InetSocketAddress address = new InetSocketAddress(network.bindAddress(), network.dataPort());
+    Credentials credentials = network.credentials();
+    DataPort dataPort =
+        credentials == null
+            ? new DataPort(address, "", "", null)
+            : new DataPort(
+                address,
+                credentials.readToken(TokenKind.EMITTER),
+                credentials.readToken(TokenKind.PEER),
+                credentials.createNodeContext());
+    throw new IOException(
+        "this build has no collector for " + dataPort + " and " + control.getClass());
+  }
+
+  private void startSandboxWorker(
+      ControlClient control, SandboxOptions sandbox, NodeReporter reporter) {
+    reporter.refreshFingerprints();
+    components.push(
+        PeriodicTask.start(
+            "build-fingerprints",
+            NodeReporter.FINGERPRINT_INTERVAL,
+            reporter::refreshFingerprints));
+    SandboxWorker worker =
+        new SandboxWorker(
+            options.member().id(),
+            control.createProxy(ReplayQueue.class, Duration.ZERO),
+            configuration::getConfiguration,
+            sandbox);
+    components.push(worker);
+    worker.start();
+  }
+
+  private void reloadConfiguration() {
+    if (configuration.hasChanged()) {
+      try {
+        configuration.reloadFiles();
+        LOG.info("Reloaded the configuration");
+      } catch (IllegalArgumentException e) {
+        LOG.warn("Keeping the previous configuration: {}", e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      AutoCloseable component = components.pop();
+      try {
+        component.close();
+      } catch (Exception e) {
+        LOG.warn("Cannot stop {}", component.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.raceproof.server.node;
+
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.replay.worker.SandboxOptions;
+import io.raceproof.server.config.BuildFingerprints;
+import io.raceproof.server.config.ConfigurationSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * Tells the leader that this node is up. One thread sends reports and one refreshes fingerprints.
+ */
+final class NodeReporter {
+  static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+  static final Duration FINGERPRINT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeOptions options;
+  private final NodeRegistry registry;
+  private final ConfigurationSource configuration;
+  private final BuildFingerprints builds = new BuildFingerprints();
+  private volatile Map<String, Long> fingerprints = Map.of();
+  private volatile long readyUntilNanos = System.nanoTime();
+
+  NodeReporter(NodeOptions options, NodeRegistry registry, ConfigurationSource configuration) {
+    this.options = options;
+    this.registry = registry;
+    this.configuration = configuration;
+  }
+
+  /** Whether every role has started and a recent report reached the leader. */
+  boolean isReady() {
+    return readyUntilNanos - System.nanoTime() > 0;
+  }
+
+  void refreshFingerprints() {
+    fingerprints = builds.computeFingerprints(configuration.getConfiguration().services());
+  }
+
+  void sendReport() throws IOException {
+    SandboxOptions sandbox = options.sandbox();
+    registry.reportNode(
+        new NodeReport(
+            options.member(),
+            ProcessHandle.current().pid(),
+            sandbox == null
+                ? null
+                : new NodeReport.Sandbox(
+                    Json.formatEnum(sandbox.isolation()), sandbox.slotCount(), fingerprints)));
+    readyUntilNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+  }
+}

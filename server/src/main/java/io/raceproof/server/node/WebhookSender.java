@@ -1,0 +1,144 @@
+package io.raceproof.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.config.ServerConfiguration;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts each new or reopened report to the webhook, at least once. A report is marked as announced
+ * only after a 2xx response; until then it is retried with its own backoff. One thread calls it.
+ */
+final class WebhookSender {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_RETRY_SECONDS = 300;
+
+  private final String apiUrl;
+  private final InstantSource clock;
+  private final Map<String, Retry> retries = new HashMap<>();
+  private @Nullable HttpClient client;
+
+  private record Retry(long delaySeconds, Instant dueAt) {}
+
+  /** Slack shows {@code text} and ignores the other fields. */
+  private record Payload(String text, String url, Finding finding) {}
+
+  WebhookSender(String apiUrl, InstantSource clock) {
+    this.apiUrl = apiUrl;
+    this.clock = clock;
+  }
+
+  void announceFindings(ServerConfiguration.Webhook webhook, FindingStore store)
+      throws IOException {
+    List<Finding> findings = store.listUnannouncedFindings();
+    retries.keySet().retainAll(findings.stream().map(Finding::id).collect(Collectors.toSet()));
+    for (Finding finding : findings) {
+      Retry retry = retries.get(finding.id());
+      if (retry != null && clock.instant().isBefore(retry.dueAt())) {
+        continue;
+      }
+      try {
+        postFinding(webhook, finding);
+        store.markAnnounced(finding.id());
+      } catch (IOException e) {
+        long delaySeconds =
+            retry == null ? 1 : Math.min(MAX_RETRY_SECONDS, 2 * retry.delaySeconds());
+        retries.put(
+            finding.id(), new Retry(delaySeconds, clock.instant().plusSeconds(delaySeconds)));
+        LOG.warn(
+            "Cannot announce {} to {} ({}); retrying in {} s",
+            finding.id(),
+            webhook,
+            e.toString(),
+            delaySeconds);
+      }
+    }
+  }
+
+  private void postFinding(ServerConfiguration.Webhook webhook, Finding finding)
+      throws IOException {
+    String url =
+        (webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl())
+            + "/findings/"
+            + finding.id();
+    byte[] body = Json.encodeValue(new Payload(formatText(finding, url), url, finding));
+    String timestamp = Long.toString(clock.instant().getEpochSecond());
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(webhook.url())
+            .timeout(REQUEST_TIMEOUT)
+            .header("Content-Type", "application/json")
+            .header("Raceproof-Timestamp", timestamp)
+            .header("Raceproof-Delivery", finding.id() + "@" + finding.confirmedAt())
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    if (!webhook.secret().isEmpty()) {
+      request.header(
+          "Raceproof-Signature", "sha256=" + computeSignature(webhook.secret(), timestamp, body));
+    }
+    if (client == null) {
+      client =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .connectTimeout(REQUEST_TIMEOUT)
+              .build();
+    }
+    try {
+      HttpResponse<InputStream> response =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+      response.body().close();
+      if (response.statusCode() / 100 != 2) {
+        throw new IOException("HTTP status " + response.statusCode());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during a webhook request");
+    }
+  }
+
+  /** Escapes Slack's three control characters, so that a key cannot form a link or a mention. */
+  private static String formatText(Finding finding, String url) {
+    String owners =
+        finding.owners().isEmpty() ? "" : "\nOwners: " + String.join(", ", finding.owners());
+    String text =
+        "Race confirmed: "
+            + finding.summary()
+            + "\nServices: "
+            + String.join(", ", finding.services())
+            + owners;
+    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;") + "\n" + url;
+  }
+
+  private static String computeSignature(String secret, String timestamp, byte[] body) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
+      mac.update((timestamp + ".").getBytes(UTF_8));
+      return HexFormat.of().formatHex(mac.doFinal(body));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no HmacSHA256", e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.raceproof.server.report;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.document.HtmlRenderer;
+import io.raceproof.server.document.MarkdownRenderer;
+import io.raceproof.server.document.TextRenderer;
+
+/** The formats of {@code raceproof show}. */
+public enum ReportFormat {
+  TEXT("text/plain"),
+  MARKDOWN("text/markdown"),
+  HTML("text/html"),
+  JSON("application/json");
+
+  private final String mediaType;
+
+  ReportFormat(String mediaType) {
+    this.mediaType = mediaType;
+  }
+
+  public String getContentType() {
+    return mediaType + "; charset=utf-8";
+  }
+
+  public String renderReport(FindingDetail detail) {
+    return switch (this) {
+      case TEXT -> TextRenderer.renderDocument(FindingReport.createDocument(detail));
+      case MARKDOWN -> MarkdownRenderer.renderDocument(FindingReport.createDocument(detail));
+      case HTML -> HtmlRenderer.renderDocument(FindingReport.createDocument(detail));
+      case JSON -> renderJson(detail);
+    };
+  }
+
+  /** The fields of an element of {@code findings --json}, followed by the proof. */
+  private static String renderJson(FindingDetail detail) {
+    ObjectNode report = Json.MAPPER.valueToTree(detail.finding());
+    Proof proof = detail.proof();
+    report.set("proof", Json.MAPPER.valueToTree(proof));
+    if (proof != null) {
+      report.put("usual_fix", UsualFixes.describeFix(proof.diagnosis().harm()));
+      report.put("rerun_command", FindingReport.formatRerunCommand(detail.finding()));
+    }
+    return report.toPrettyString() + "\n";
+  }
+}

@@ -1,0 +1,175 @@
+package io.raceproof.server.report;
+
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.server.document.Document.Block;
+import io.raceproof.server.document.Document.Heading;
+import io.raceproof.server.document.Document.Table;
+import io.raceproof.server.document.Labels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of {@code raceproof status} and of the coverage page. */
+public final class StatusReport {
+  private static final int MAX_ROWS = 50;
+
+  private StatusReport() {}
+
+  /** Returns the sections that have rows. */
+  public static List<Block> listBlocks(ClusterStatus status) {
+    List<Block> blocks = new ArrayList<>();
+    addSection(
+        blocks,
+        "Windows",
+        Table.of(
+            List.of("open", "complete", "incomplete"),
+            List.of(status.windows()),
+            windows -> List.of(windows.open(), windows.complete(), windows.incomplete())));
+    addSection(
+        blocks,
+        "Missing evidence",
+        Table.of(
+            List.of("service", "from", "to", "cause"),
+            status.windows().defects(),
+            defect ->
+                Arrays.asList(
+                    defect.service(), defect.startAt(), defect.endAt(), defect.description())));
+    Map<String, Long> ledger = status.events().toMap();
+    addSection(
+        blocks,
+        "Events",
+        Table.of(
+            List.copyOf(ledger.keySet()), List.of(ledger), counts -> List.copyOf(counts.values())));
+    addSection(
+        blocks,
+        "Findings",
+        Table.of(
+            status.findings().keySet().stream().map(Json::formatEnum).toList(),
+            List.of(status.findings()),
+            counts -> List.copyOf(counts.values())));
+    addSection(
+        blocks,
+        "Replay queue",
+        Table.of(
+            List.of("waiting", "running", "completed", "shed", "slots", "oldest waiting"),
+            List.of(status.replayQueue()),
+            queue ->
+                List.of(
+                    queue.waiting(),
+                    queue.running(),
+                    queue.completed(),
+                    queue.shed(),
+                    queue.slots(),
+                    queue.oldestWaitingSeconds() + " s")));
+    addSection(
+        blocks,
+        "Emitters",
+        Table.of(
+            Stream.of(EmitterStatus.State.values()).map(Json::formatEnum).toList(),
+            List.of(status.emitters()),
+            emitters ->
+                Stream.of(EmitterStatus.State.values())
+                    .map(
+                        state ->
+                            emitters.stream().filter(emitter -> emitter.state() == state).count())
+                    .toList()));
+    addSection(
+        blocks,
+        "Emitters with missing events",
+        describeEmitters(
+            status.emitters().stream().filter(StatusReport::hasMissingEvents).toList()));
+    addSection(
+        blocks,
+        "Nodes",
+        Table.of(
+            List.of("id", "roles", "state", "api", "partitions", "ingestion"),
+            status.nodes(),
+            node ->
+                List.of(
+                    node.id(),
+                    new TreeSet<>(node.roles()),
+                    Json.formatEnum(node.state()) + (node.leader() ? ", leader" : ""),
+                    node.api(),
+                    node.partitionCount(),
+                    describeIngestion(node.ingestion()))));
+    addSection(
+        blocks,
+        "Hot keys",
+        Table.of(
+            List.of("key", "accesses/s"),
+            status.hotKeys(),
+            key ->
+                List.of(
+                    key.key().isEmpty()
+                        ? "hash " + HexFormat.of().toHexDigits(key.keyHash())
+                        : key.key(),
+                    key.accessesPerSecond())));
+    addSection(
+        blocks,
+        "Unwatched operations",
+        Table.of(
+            List.of("service", "library", "operation", "count"),
+            status.unwatched(),
+            unwatched ->
+                List.of(
+                    unwatched.service(),
+                    unwatched.library(),
+                    unwatched.description(),
+                    unwatched.count())));
+    return blocks;
+  }
+
+  public static Table describeEmitters(List<EmitterStatus> emitters) {
+    return Table.of(
+        List.of("id", "service", "instance", "state", "emitted", "sampled out", "dropped"),
+        emitters,
+        emitter ->
+            List.of(
+                emitter.id(),
+                emitter.service(),
+                emitter.instanceId(),
+                Json.formatEnum(emitter.state())
+                    + (emitter.retirementCause() == null
+                        ? ""
+                        : " (" + Labels.formatName(emitter.retirementCause()) + ")"),
+                emitter.events().emitted(),
+                emitter.events().sampledOut(),
+                emitter.events().dropped() + (emitter.unsealedTail() ? " + unsealed tail" : "")));
+  }
+
+  private static boolean hasMissingEvents(EmitterStatus emitter) {
+    return emitter.state() == EmitterStatus.State.SILENT
+        || emitter.unsealedTail()
+        || emitter.events().dropped() > 0
+        || emitter.events().sampledOut() > 0;
+  }
+
+  private static String describeIngestion(CollectorStatus.@Nullable Ingestion ingestion) {
+    if (ingestion == null) {
+      return "";
+    }
+    return "%d connections, lag %d ms, %d MiB"
+            .formatted(
+                ingestion.connectionCount(), ingestion.lagMillis(), ingestion.storedBytes() >> 20)
+        + (ingestion.sampling() ? ", sampling" : "")
+        + (ingestion.refusalReason().isEmpty() ? "" : ", refusing");
+  }
+
+  private static void addSection(List<Block> blocks, String title, Table table) {
+    int rowCount = table.rows().size();
+    if (rowCount > 0) {
+      blocks.add(
+          new Heading(
+              rowCount > MAX_ROWS ? title + " (" + MAX_ROWS + " of " + rowCount + ")" : title));
+      blocks.add(new Table(table.headers(), table.rows().stream().limit(MAX_ROWS).toList()));
+    }
+  }
+}

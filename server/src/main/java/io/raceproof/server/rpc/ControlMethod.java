@@ -1,0 +1,97 @@
+package io.raceproof.server.rpc;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.controller.Controller;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.ControllerGroup;
+import io.raceproof.protocol.cluster.EmitterRoster;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A method of a controller interface on the wire: {@code POST /internal/control/NAME} with a JSON
+ * array of the arguments, answered by the JSON result. Method names are unique across the
+ * interfaces.
+ */
+public record ControlMethod(Method method) {
+  public static final String PATH = "/internal/control/";
+  private static final Map<String, ControlMethod> METHODS =
+      Stream.of(
+              CandidateSink.class,
+              CollectorRegistry.class,
+              ControllerGroup.class,
+              EmitterRoster.class,
+              FindingStore.class,
+              NodeRegistry.class,
+              ReplayQueue.class,
+              StatusSource.class)
+          .flatMap(type -> Stream.of(type.getMethods()))
+          .collect(Collectors.toUnmodifiableMap(Method::getName, ControlMethod::new));
+
+  public static ControlMethod parseName(String name) {
+    return Optional.ofNullable(METHODS.get(name))
+        .orElseThrow(() -> new NoSuchElementException("unknown control method " + name));
+  }
+
+  /** Serves one request on this node's controller. */
+  public byte[] handleRequest(Controller controller, byte[] body) throws IOException {
+    Object service = controller.getService(method.getDeclaringClass());
+    JsonNode array = Json.decodeValue(body, JsonNode.class);
+    Type[] types = method.getGenericParameterTypes();
+    if (!array.isArray() || array.size() != types.length) {
+      throw new IllegalArgumentException(
+          method.getName() + " takes an array of " + types.length + " arguments");
+    }
+    Object[] arguments = new Object[types.length];
+    Arrays.setAll(
+        arguments,
+        index ->
+            Json.MAPPER.convertValue(array.get(index), Json.MAPPER.constructType(types[index])));
+    return Json.MAPPER.writeValueAsBytes(invokeMethod(service, arguments));
+  }
+
+  @Nullable Object invokeMethod(Object service, Object[] arguments) throws IOException {
+    try {
+      return method.invoke(service, arguments);
+    } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  NodeClient.Request encodeRequest(Object[] arguments) {
+    var array = Json.MAPPER.createArrayNode();
+    Stream.of(arguments).forEach(array::addPOJO);
+    return NodeClient.Request.post(PATH + method.getName(), Json.encodeValue(array), getTimeout());
+  }
+
+  @Nullable Object decodeResult(byte[] body) throws IOException {
+    return Json.MAPPER.readValue(body, Json.MAPPER.constructType(method.getGenericReturnType()));
+  }
+
+  /** A heartbeat must leave a paused leader before its successor declares the sender dead. */
+  private Duration getTimeout() {
+    return switch (method.getName()) {
+      case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(2);
+      case "addController", "removeController" -> Duration.ofMinutes(2);
+      default -> Duration.ofSeconds(6);
+    };
+  }
+}

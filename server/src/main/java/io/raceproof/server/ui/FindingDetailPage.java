@@ -1,0 +1,27 @@
+package io.raceproof.server.ui;
+
+import static j2html.TagCreator.a;
+import static j2html.TagCreator.text;
+
+import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.server.document.HtmlRenderer;
+import io.raceproof.server.report.FindingReport;
+import j2html.tags.DomContent;
+
+/** One finding's report, with a link to its bundle. */
+public final class FindingDetailPage {
+  private FindingDetailPage() {}
+
+  public static String renderPage(FindingDetail detail) {
+    DomContent download =
+        detail.proof() == null
+            ? text("")
+            : a("Download bundle")
+                .withHref("/api/v1/findings/" + detail.finding().id() + "/bundle")
+                .withClass("download");
+    return PageLayout.renderPage(
+        detail.finding().summary(),
+        download,
+        HtmlRenderer.renderContent(FindingReport.createDocument(detail)));
+  }
+}

@@ -1,0 +1,159 @@
+package io.raceproof.server.ui;
+
+import static j2html.TagCreator.a;
+import static j2html.TagCreator.button;
+import static j2html.TagCreator.div;
+import static j2html.TagCreator.each;
+import static j2html.TagCreator.form;
+import static j2html.TagCreator.h1;
+import static j2html.TagCreator.input;
+import static j2html.TagCreator.label;
+import static j2html.TagCreator.nav;
+import static j2html.TagCreator.option;
+import static j2html.TagCreator.p;
+import static j2html.TagCreator.select;
+import static j2html.TagCreator.small;
+import static j2html.TagCreator.span;
+import static j2html.TagCreator.table;
+import static j2html.TagCreator.tbody;
+import static j2html.TagCreator.td;
+import static j2html.TagCreator.text;
+import static j2html.TagCreator.th;
+import static j2html.TagCreator.thead;
+import static j2html.TagCreator.tr;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingPage;
+import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.document.Labels;
+import j2html.tags.DomContent;
+import java.net.URLEncoder;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/** The findings in one state. Reports and unproven candidates never share a list of tabs. */
+public final class FindingListPage {
+  public static final int PAGE_SIZE = 50;
+  private static final List<FindingState> REPORT_STATES =
+      List.of(FindingState.CONFIRMED, FindingState.FIXED, FindingState.SUPPRESSED);
+  private static final List<FindingState> CANDIDATE_STATES =
+      List.of(
+          FindingState.INCONCLUSIVE,
+          FindingState.INCOMPLETE,
+          FindingState.PENDING,
+          FindingState.REFUTED);
+
+  private FindingListPage() {}
+
+  public static String renderPage(FindingQuery query, FindingPage page, List<String> alerts) {
+    FindingState state = query.state();
+    if (state == null) {
+      throw new IllegalArgumentException(
+          "this page shows one state at a time; /api/v1/findings accepts state=all");
+    }
+    boolean reports = REPORT_STATES.contains(state);
+    String pageTitle = reports ? "Reports" : "Unproven candidates";
+    DomContent tabs =
+        nav(each(
+                reports ? REPORT_STATES : CANDIDATE_STATES,
+                tab ->
+                    a(Labels.formatName(tab) + " (" + page.stateCounts().get(tab) + ")")
+                        .withHref(formatUrl(query, tab, 0))
+                        .withCondClass(tab == state, "selected")))
+            .withClass("tabs");
+    return PageLayout.renderPage(
+        pageTitle,
+        h1(pageTitle),
+        p(
+            reports
+                ? "A replay of the services' real builds has reproduced each confirmed race."
+                : "These are not reports: no replay has reproduced a harm for them."),
+        PageLayout.renderAlerts(alerts),
+        tabs,
+        renderFilters(query, state),
+        page.findings().isEmpty()
+            ? p("No finding matches.").withClass("empty")
+            : each(renderTable(page.findings(), reports), renderPager(query, state, page)));
+  }
+
+  private static DomContent renderFilters(FindingQuery query, FindingState state) {
+    DomContent harms =
+        select(
+                option("any").withValue(""),
+                each(
+                    List.of(Harm.values()),
+                    harm ->
+                        option(Labels.formatName(harm))
+                            .withValue(Json.formatEnum(harm))
+                            .withCondSelected(harm == query.harm())))
+            .withName("harm");
+    return form(
+            input().withType("hidden").withName("state").withValue(Json.formatEnum(state)),
+            label(
+                text("Text, key or owner"),
+                input().withType("search").withName("text").withValue(query.text())),
+            label(text("Service"), input().withName("service").withValue(query.service())))
+        .condWith(REPORT_STATES.contains(state), label(text("Harm"), harms))
+        .with(button("Filter"))
+        .withAction("/");
+  }
+
+  private static DomContent renderTable(List<Finding> findings, boolean reports) {
+    return div(table(
+                thead(
+                    tr(
+                        th("Finding"),
+                        th(reports ? "Harm" : "Reason"),
+                        th("Services"),
+                        th("Owners"),
+                        th("Occurrences"),
+                        th("First seen"))),
+                tbody(
+                    each(
+                        findings,
+                        finding ->
+                            tr(
+                                td(
+                                    a(finding.summary()).withHref("/findings/" + finding.id()),
+                                    small(finding.id())),
+                                finding.harm() == null
+                                    ? td(finding.reason())
+                                    : td(
+                                            text(Labels.formatName(finding.harm())),
+                                            small(Labels.formatName(finding.evidence())))
+                                        .withClass("compact"),
+                                td(String.join(", ", finding.services())),
+                                td(String.join(", ", finding.owners())),
+                                td(Long.toString(finding.occurrenceCount())),
+                                td(finding.firstSeenAt().truncatedTo(ChronoUnit.SECONDS).toString())
+                                    .withClass("compact")))))
+            .withId("findings"))
+        .withClass("panel");
+  }
+
+  private static DomContent renderPager(FindingQuery query, FindingState state, FindingPage page) {
+    int endOffset = query.offset() + page.findings().size();
+    return nav(span((query.offset() + 1) + "-" + endOffset + " of " + page.matchCount()))
+        .condWith(
+            query.offset() > 0,
+            a("Previous")
+                .withHref(formatUrl(query, state, Math.max(0, query.offset() - PAGE_SIZE))))
+        .condWith(
+            endOffset < page.matchCount(), a("Next").withHref(formatUrl(query, state, endOffset)))
+        .withClass("pager");
+  }
+
+  private static String formatUrl(FindingQuery query, FindingState state, int offset) {
+    return "/?state=%s&harm=%s&service=%s&text=%s&offset=%d"
+        .formatted(
+            Json.formatEnum(state),
+            query.harm() == null ? "" : Json.formatEnum(query.harm()),
+            URLEncoder.encode(query.service(), UTF_8),
+            URLEncoder.encode(query.text(), UTF_8),
+            offset);
+  }
+}
