@@ -89,6 +89,7 @@ final class Batcher {
             new BatchId(emitterId, nextSequence++),
             writer.getEventCount(),
             precedingEventCount,
+            buffer.getClock().readMicros(),
             seal,
             gaps,
             getLedger(),

@@ -13,6 +13,7 @@ public final class BatchHeaderCodec {
     writer.writeVarLong(header.id().sequence());
     writer.writeVarLong(header.eventCount());
     writer.writeVarLong(header.precedingEventCount());
+    writer.writeVarLong(header.createdMicros());
     long sealMicros = header.seal().throughMicros();
     writer.writeVarLong(sealMicros);
     writer.writeList(
@@ -57,6 +58,7 @@ public final class BatchHeaderCodec {
     return new BatchHeader(
         new BatchId(reader.readLong(), reader.readVarLong()),
         reader.readVarInt(),
+        reader.readVarLong(),
         reader.readVarLong(),
         readSeal(reader),
         reader.readList(

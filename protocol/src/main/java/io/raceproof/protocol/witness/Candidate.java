@@ -11,9 +11,13 @@ import java.util.Optional;
  *
  * @param traces the conflicting traces, the related ones, and those linked to them by messages
  * @param missingEvidence empty exactly when the candidate may be replayed
+ * @param patternUsages the fleet-wide usage of the key patterns that {@code traces} access
  */
 public record Candidate(
-    Witness witness, List<Trace> traces, List<MissingEvidence> missingEvidence) {
+    Witness witness,
+    List<Trace> traces,
+    List<MissingEvidence> missingEvidence,
+    List<PatternUsage> patternUsages) {
   public Optional<Trace> findTrace(long traceId) {
     return traces.stream().filter(trace -> trace.traceId() == traceId).findFirst();
   }

@@ -1,0 +1,263 @@
+package io.raceproof.analysis.window;
+
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.cluster.WindowDefect.Scope;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.MissingEvidence.Cause;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one emitter has sealed. Every instant of the emitter's life is either sealed by batches that
+ * arrived in time, or inside one of the defects that this class lists. Not thread-safe.
+ */
+final class EmitterTimeline {
+  private static final int MAX_UNWATCHED_COUNT = 32;
+
+  private final long emitterId;
+  private final ReceivedBatches batches;
+  private final DefectList gaps = new DefectList();
+  private final Map<String, UnwatchedOperation> unwatched = new LinkedHashMap<>();
+  private Set<Long> patternIds = new HashSet<>();
+  private @Nullable RosterEntry rosterEntry;
+
+  EmitterTimeline(long emitterId, long deadlineMicros) {
+    this.emitterId = emitterId;
+    this.batches = new ReceivedBatches(deadlineMicros);
+  }
+
+  /**
+   * From now on, adds the emitter's patterns to {@code servicePatternIds}, which its service
+   * shares.
+   */
+  void setRosterEntry(RosterEntry entry, Set<Long> servicePatternIds) {
+    if (rosterEntry == null) {
+      servicePatternIds.addAll(patternIds);
+    }
+    rosterEntry = entry;
+    patternIds = servicePatternIds;
+  }
+
+  @Nullable RosterEntry findRosterEntry() {
+    return rosterEntry;
+  }
+
+  void addReceipt(BatchReceipt receipt) {
+    if (!batches.addReceipt(receipt)) {
+      return;
+    }
+    patternIds.addAll(receipt.patternIds());
+    for (Gap gap : receipt.header().gaps()) {
+      patternIds.addAll(gap.patternIds());
+      String cause = gap.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      gaps.addDefect(
+          new WindowDefect(
+              createEvidence(
+                  Cause.GAP,
+                  receipt.getSequence(),
+                  receipt.getSequence(),
+                  "omitted events: " + cause),
+              gap.startMicros(),
+              gap.endMicros(),
+              gap.allPatterns() ? Scope.ALL : Scope.PATTERNS,
+              gap.patternIds(),
+              true));
+    }
+    for (UnwatchedOperation operation : receipt.header().unwatched()) {
+      String key = operation.library() + " " + operation.description();
+      if (unwatched.size() < MAX_UNWATCHED_COUNT || unwatched.containsKey(key)) {
+        unwatched.merge(
+            key,
+            operation,
+            (total, added) ->
+                new UnwatchedOperation(
+                    total.library(), total.description(), total.count() + added.count()));
+      }
+    }
+  }
+
+  /** Returns the time of the latest seal, which may follow missing batches. */
+  long getSealedThroughMicros() {
+    BatchReceipt latest = batches.findLatest();
+    return latest == null ? getStartMicros(0) : latest.getSealMicros();
+  }
+
+  long getLastReceivedMicros() {
+    BatchReceipt latest = batches.findLatest();
+    return latest == null ? 0 : latest.receivedMicros();
+  }
+
+  boolean hasShutDown() {
+    BatchReceipt latest = batches.findLatest();
+    return latest != null && latest.header().seal().last();
+  }
+
+  /**
+   * Returns the end of the emitter's life. A seal after its retirement disproves that retirement.
+   */
+  long getEndMicros() {
+    if (hasShutDown()) {
+      return getSealedThroughMicros();
+    }
+    Retirement retirement = rosterEntry == null ? null : rosterEntry.retirement();
+    if (retirement == null
+        || getSealedThroughMicros() > retirement.atMicros() + Windows.LENGTH_MICROS) {
+      return Long.MAX_VALUE;
+    }
+    return Math.max(retirement.atMicros(), getSealedThroughMicros() + Windows.LENGTH_MICROS);
+  }
+
+  List<WindowDefect> listDefects(long fromMicros) {
+    DefectList defects = new DefectList();
+    Seal seal = new Seal(getStartMicros(0), List.of(), false);
+    long nextSequence = 0;
+    for (ReceivedBatches.Run run : batches.getRuns()) {
+      BatchReceipt first = run.first();
+      if (first.getSequence() == 0) {
+        addLateBatch(
+            defects, new Seal(getStartMicros(first.getSealMicros()), List.of(), false), first);
+      } else if (first.header().createdMicros() >= fromMicros) {
+        addOpenRange(
+            defects,
+            createEvidence(
+                Cause.MISSING_BATCH,
+                nextSequence,
+                first.getSequence() - 1,
+                "has batches that did not arrive"),
+            seal,
+            first.header().createdMicros());
+      }
+      seal = run.last().header().seal();
+      nextSequence = run.last().getSequence() + 1;
+    }
+    batches
+        .getLateBatches()
+        .forEach(late -> addLateBatch(defects, late.previousSeal(), late.receipt()));
+    gaps.getDefects().stream()
+        .filter(gap -> gap.endMicros() >= fromMicros)
+        .forEach(defects::addDefect);
+    if (!seal.last()) {
+      long endMicros = getEndMicros();
+      String detail =
+          endMicros == Long.MAX_VALUE
+              ? "has not sealed this time"
+              : "ended without sealing, so an unknown number of events is lost";
+      addOpenRange(
+          defects, createEvidence(Cause.UNSEALED, nextSequence, -1, detail), seal, endMicros);
+    }
+    defects.removeBefore(fromMicros);
+    return defects.getDefects();
+  }
+
+  void removeBefore(long micros) {
+    gaps.removeBefore(micros);
+    batches.removeLateBatchesBefore(micros);
+  }
+
+  /**
+   * Returns the latest ledger, with the batches that have become durable since its snapshot moved
+   * from buffered to acknowledged; or null before the first receipt.
+   */
+  @Nullable EmitterProgress findProgress() {
+    BatchReceipt latest = batches.findLatest();
+    if (latest == null) {
+      return null;
+    }
+    EmitterLedger ledger = latest.header().ledger();
+    // Retention removes only analyzed batches, so acknowledged events before the first run count.
+    long analyzed =
+        Math.min(
+            batches.getRuns().iterator().next().first().header().precedingEventCount(),
+            ledger.acknowledged());
+    for (ReceivedBatches.Run run : batches.getRuns()) {
+      BatchHeader last = run.last().header();
+      analyzed +=
+          last.precedingEventCount()
+              + last.eventCount()
+              - run.first().header().precedingEventCount();
+    }
+    long moved = Math.min(ledger.buffered(), Math.max(0, analyzed - ledger.acknowledged()));
+    long acknowledged = ledger.acknowledged() + moved;
+    return new EmitterProgress(
+        emitterId,
+        latest.getSequence(),
+        latest.getSealMicros(),
+        new EmitterLedger(
+            ledger.emitted(),
+            acknowledged,
+            ledger.buffered() - moved,
+            ledger.sampledOut(),
+            ledger.dropped(),
+            ledger.refused()),
+        Math.min(analyzed, acknowledged),
+        List.copyOf(unwatched.values()));
+  }
+
+  /** Adds what {@code seal} leaves open, through {@code endMicros}. */
+  private void addOpenRange(
+      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
+    if (seal.throughMicros() <= endMicros) {
+      defects.addDefect(
+          new WindowDefect(
+              evidence,
+              seal.throughMicros(),
+              endMicros,
+              patternIds.isEmpty() ? Scope.ALL : Scope.PATTERNS,
+              Set.copyOf(patternIds),
+              false));
+    }
+    for (Seal.InFlightAccess access : seal.inFlight()) {
+      if (access.startMicros() <= endMicros) {
+        defects.addDefect(
+            new WindowDefect(
+                evidence,
+                access.startMicros(),
+                endMicros,
+                Scope.KEYS,
+                Set.of(access.keyHash()),
+                false));
+      }
+    }
+  }
+
+  private void addLateBatch(DefectList defects, Seal previousSeal, BatchReceipt receipt) {
+    addOpenRange(
+        defects,
+        createEvidence(
+            Cause.LATE_BATCH,
+            receipt.getSequence(),
+            receipt.getSequence(),
+            "has batches that arrived after the window deadline"),
+        previousSeal,
+        Math.min(receipt.header().createdMicros(), batches.getLateThroughMicros(receipt)));
+  }
+
+  private long getStartMicros(long defaultMicros) {
+    return rosterEntry == null ? defaultMicros : rosterEntry.registration().startMicros();
+  }
+
+  private MissingEvidence createEvidence(
+      Cause cause, long firstSequence, long lastSequence, String predicate) {
+    Origin origin = rosterEntry == null ? null : rosterEntry.registration().origin();
+    String subject =
+        origin == null
+            ? "an unregistered emitter"
+            : origin.service() + " (" + origin.instanceId() + ")";
+    return new MissingEvidence(
+        cause, emitterId, firstSequence, lastSequence, subject + " " + predicate);
+  }
+}

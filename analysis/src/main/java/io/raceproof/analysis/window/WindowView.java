@@ -1,0 +1,51 @@
+package io.raceproof.analysis.window;
+
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The completeness gate: the coverage of all emitters under one map epoch.
+ *
+ * @param expiredBeforeMicros the windows that ended before this time have passed their deadline,
+ *     and {@code coverage} reflects every batch received by then
+ */
+public record WindowView(Coverage coverage, long expiredBeforeMicros) {
+  public static final WindowView NONE = new WindowView(new Coverage(0, 0, List.of()), 0);
+  private static final int MAX_EVIDENCE_COUNT = 16;
+
+  /**
+   * Judges the windows that contain {@code startMicros} through {@code endMicros}, by the defects
+   * that {@code isRelevant} accepts.
+   */
+  public Completeness judgeWindows(
+      long startMicros, long endMicros, Predicate<WindowDefect> isRelevant) {
+    long from = Windows.getStart(startMicros);
+    long through = Windows.getEnd(endMicros);
+    if (from < coverage.fromMicros() || through >= coverage.throughMicros()) {
+      return new Completeness(Completeness.State.OPEN, List.of());
+    }
+    List<WindowDefect> defects =
+        coverage.defects().stream()
+            .filter(defect -> defect.overlapsRange(from, through))
+            .filter(isRelevant)
+            .toList();
+    if (defects.isEmpty()) {
+      return new Completeness(Completeness.State.COMPLETE, List.of());
+    }
+    List<MissingEvidence> evidence =
+        defects.stream()
+            .filter(
+                defect ->
+                    defect.permanent()
+                        || Windows.getEnd(Math.max(from, defect.startMicros()))
+                            < expiredBeforeMicros)
+            .map(WindowDefect::evidence)
+            .distinct()
+            .limit(MAX_EVIDENCE_COUNT)
+            .toList();
+    return new Completeness(
+        evidence.isEmpty() ? Completeness.State.OPEN : Completeness.State.INCOMPLETE, evidence);
+  }
+}

@@ -1,0 +1,230 @@
+package io.raceproof.analysis.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.window.Completeness.State;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.MissingEvidence.Cause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Batch {@code n} of the emitter seals second {@code 100 + n}, and the deadline is 15 s. */
+class SealAggregatorTest {
+  private static final long SECOND = 1_000_000;
+  private static final long EMITTER_ID = 7;
+  private static final long PATTERN_ID = 11;
+  private static final long OTHER_PATTERN_ID = 12;
+  private static final long KEY_HASH = 21;
+  private static final EmitterRegistration REGISTRATION =
+      new EmitterRegistration(new Origin(EMITTER_ID, "cart", "cart-1", ""), 100 * SECOND, "");
+
+  private final SealAggregator seals = createAggregator();
+
+  @Test
+  void completesSealedWindowsOnlyAfterARosterRead() {
+    addBatches(0, 9);
+    seals.confirmRoster(105 * SECOND);
+    assertThat(judgeSecond(104, PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+    assertThat(judgeSecond(105, PATTERN_ID, 110).state()).isEqualTo(State.OPEN);
+  }
+
+  @Test
+  void missingBatchHoldsItsPatternsOpenUntilTheDeadline() {
+    addBatches(0, 3);
+    addBatches(5, 29);
+    assertThat(judgeSecond(104, PATTERN_ID, 110).state()).isEqualTo(State.OPEN);
+    assertThat(judgeSecond(104, OTHER_PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+    assertThat(judgeSecond(108, PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+    assertEvidence(judgeSecond(104, PATTERN_ID, 130), Cause.MISSING_BATCH, 4, 4);
+  }
+
+  @Test
+  void lateBatchLeavesItsWindowIncompleteUnlessACopyArrivedInTime() {
+    addBatches(0, 3);
+    addBatches(5, 29);
+    seals.addReceipt(new BatchReceipt(createReceipt(4).header(), 125 * SECOND, Set.of(PATTERN_ID)));
+    assertEvidence(judgeSecond(104, PATTERN_ID, 130), Cause.LATE_BATCH, 4, 4);
+    addBatches(4, 4);
+    assertThat(judgeSecond(104, PATTERN_ID, 130).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void missingPartOfASplitBatchAffectsTheTimeAfterItsSeal() {
+    addBatches(0, 3);
+    seals.addReceipt(createReceipt(6, new Seal(104 * SECOND, List.of(), false), List.of()));
+    addBatches(7, 29);
+    assertEvidence(judgeSecond(106, PATTERN_ID, 130), Cause.MISSING_BATCH, 4, 5);
+  }
+
+  @Test
+  void gapAffectsOnlyItsPatterns() {
+    Gap gap =
+        new Gap(
+            Gap.Cause.BUFFER_FULL,
+            104 * SECOND,
+            104 * SECOND + 10,
+            5,
+            Set.of(OTHER_PATTERN_ID),
+            false);
+    seals.addReceipt(createReceipt(4, new Seal(105 * SECOND, List.of(), false), List.of(gap)));
+    addBatches(0, 9);
+    assertEvidence(judgeSecond(104, OTHER_PATTERN_ID, 110), Cause.GAP, 4, 4);
+    assertThat(judgeSecond(104, PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void inFlightAccessHoldsOnlyItsKeyOpen() {
+    seals.addReceipt(
+        createReceipt(
+            9,
+            new Seal(110 * SECOND, List.of(new Seal.InFlightAccess(KEY_HASH, 104 * SECOND)), false),
+            List.of()));
+    addBatches(0, 8);
+    assertThat(judgeSecond(105, PATTERN_ID, 110).state()).isEqualTo(State.OPEN);
+    assertThat(
+            getView(110)
+                .judgeWindows(
+                    105 * SECOND,
+                    105 * SECOND,
+                    defect -> defect.affectsResource(PATTERN_ID, KEY_HASH + 1))
+                .state())
+        .isEqualTo(State.COMPLETE);
+    addBatches(10, 10);
+    assertThat(judgeSecond(105, PATTERN_ID, 111).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void silenceOfAServiceWithoutKnownPatternsAffectsAll() {
+    assertEvidence(judgeSecond(104, OTHER_PATTERN_ID, 130), Cause.UNSEALED, 0, -1);
+  }
+
+  @Test
+  void killedEmitterAffectsOnlyTheTimeBeforeItsRetirement() {
+    addBatches(0, 3);
+    assertEvidence(judgeSecond(108, PATTERN_ID, 130), Cause.UNSEALED, 4, -1);
+    seals.setRoster(
+        List.of(
+            new RosterEntry(
+                REGISTRATION,
+                new Retirement(EMITTER_ID, Retirement.Cause.PROBE_REFUSED, 106 * SECOND))),
+        List.of());
+    assertEvidence(judgeSecond(105, PATTERN_ID, 130), Cause.UNSEALED, 4, -1);
+    assertThat(judgeSecond(108, PATTERN_ID, 130).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void lastSealCoversAllLaterTime() {
+    seals.addReceipt(createReceipt(0, new Seal(101 * SECOND, List.of(), true), List.of()));
+    assertThat(judgeSecond(108, PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+    assertThat(seals.listShutdowns())
+        .containsExactly(new Retirement(EMITTER_ID, Retirement.Cause.SHUTDOWN, 101 * SECOND));
+  }
+
+  @Test
+  void countsAMissingAcknowledgedBatchAsPending() {
+    addBatches(0, 3);
+    addBatches(5, 9);
+    EmitterProgress progress = seals.listProgress().get(0);
+    assertThat(progress.ledger().acknowledged() + progress.ledger().buffered()).isEqualTo(100);
+    assertThat(progress.analyzedEvents()).isEqualTo(90);
+    addBatches(4, 4);
+    assertThat(seals.listProgress().get(0).analyzedEvents()).isEqualTo(100);
+  }
+
+  @Property(tries = 200)
+  void coverageIgnoresOrderAndDuplicates(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<BatchReceipt> receipts = new ArrayList<>();
+    for (int count = 0; count < 60; count++) {
+      BatchReceipt receipt = createReceipt(random.nextInt(30));
+      receipts.add(
+          new BatchReceipt(
+              receipt.header(),
+              receipt.receivedMicros() + random.nextLong(25 * SECOND),
+              receipt.patternIds()));
+    }
+    SealAggregator shuffled = createAggregator();
+    receipts.forEach(shuffled::addReceipt);
+    SealAggregator ordered = createAggregator();
+    Map<Long, BatchReceipt> earliest = new TreeMap<>();
+    receipts.stream()
+        .sorted(Comparator.comparingLong(BatchReceipt::receivedMicros))
+        .forEach(receipt -> earliest.putIfAbsent(receipt.getSequence(), receipt));
+    earliest.values().forEach(ordered::addReceipt);
+    assertThat(shuffled.getCoverage(0, 200 * SECOND))
+        .isEqualTo(ordered.getCoverage(0, 200 * SECOND));
+  }
+
+  private static SealAggregator createAggregator() {
+    SealAggregator aggregator = new SealAggregator(15 * SECOND);
+    aggregator.setRoster(List.of(new RosterEntry(REGISTRATION, null)), List.of());
+    aggregator.confirmRoster(1000 * SECOND);
+    return aggregator;
+  }
+
+  private void addBatches(long firstSequence, long lastSequence) {
+    LongStream.rangeClosed(firstSequence, lastSequence)
+        .forEach(sequence -> seals.addReceipt(createReceipt(sequence)));
+  }
+
+  private static BatchReceipt createReceipt(long sequence) {
+    return createReceipt(
+        sequence, new Seal((101 + sequence) * SECOND, List.of(), false), List.of());
+  }
+
+  private static BatchReceipt createReceipt(long sequence, Seal seal, List<Gap> gaps) {
+    EmitterLedger ledger = new EmitterLedger(10 * sequence + 10, 10 * sequence, 10, 0, 0, 0);
+    return new BatchReceipt(
+        new BatchHeader(
+            new BatchId(EMITTER_ID, sequence),
+            10,
+            10 * sequence,
+            (101 + sequence) * SECOND,
+            seal,
+            gaps,
+            ledger,
+            List.of()),
+        seal.throughMicros(),
+        Set.of(PATTERN_ID));
+  }
+
+  private WindowView getView(long processedSecond) {
+    return new WindowView(
+        seals.getCoverage(0, processedSecond * SECOND), (processedSecond - 15) * SECOND);
+  }
+
+  private Completeness judgeSecond(long second, long patternId, long processedSecond) {
+    return getView(processedSecond)
+        .judgeWindows(
+            second * SECOND,
+            second * SECOND,
+            defect -> defect.affectsResource(patternId, KEY_HASH));
+  }
+
+  private static void assertEvidence(
+      Completeness completeness, Cause cause, long firstSequence, long lastSequence) {
+    assertThat(completeness.state()).isEqualTo(State.INCOMPLETE);
+    assertThat(completeness.missingEvidence())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("detail")
+        .containsExactly(new MissingEvidence(cause, EMITTER_ID, firstSequence, lastSequence, ""));
+  }
+}
