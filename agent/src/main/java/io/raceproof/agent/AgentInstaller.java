@@ -1,0 +1,54 @@
+package io.raceproof.agent;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Backend;
+import io.raceproof.agent.hook.Hooks;
+import io.raceproof.agent.record.RecordBackend;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.weave.Hook;
+import io.raceproof.agent.weave.Weaver;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Origin;
+import java.io.IOException;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarFile;
+
+/** Selects the backend and instruments the JVM. Runs on the main thread, before the service. */
+public final class AgentInstaller {
+  private static boolean installed;
+
+  private AgentInstaller() {}
+
+  public static void install(Instrumentation instrumentation, JarFile agentJar)
+      throws IOException, ReflectiveOperationException, UnmodifiableClassException {
+    if (installed) {
+      return;
+    }
+    installed = true;
+    String service = AgentSettings.getService();
+    if (service == null) {
+      throw new IllegalArgumentException("set -Draceproof.service or RACEPROOF_SERVICE");
+    }
+    Origin origin =
+        new Origin(
+            generateEmitterId(),
+            service,
+            AgentSettings.getInstanceId(),
+            BuildDigest.computeDigest(System.getProperty("java.class.path", "")));
+    List<Hook> hooks = new ArrayList<>(Hooks.ALL);
+    Redactor redactor =
+        Redactor.create(AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());
+    Backend backend = RecordBackend.start(origin);
+    AgentRuntime.initialize(backend, redactor);
+    Weaver.install(instrumentation, agentJar, hooks, backend);
+  }
+
+  /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */
+  private static long generateEmitterId() {
+    long time = Hashing.combineHashes(System.currentTimeMillis(), System.nanoTime());
+    return Hashing.combineHashes(time, Hashing.hashText(AgentSettings.getInstanceId()));
+  }
+}

@@ -1,0 +1,75 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.event.Completion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One frame of a thread's stack of contexts: the extent of a handler, a submitted task or the
+ * thread itself. Inside it, a loop's current iteration may override the frame's own task. Confined
+ * to its thread.
+ */
+public final class Activation implements AutoCloseable {
+  final ThreadContext thread;
+  final @Nullable Activation outer;
+  final Kind kind;
+  @Nullable Task ownTask;
+  @Nullable Iteration iteration;
+  int sleepCount;
+  long sleptNanos;
+
+  enum Kind {
+    /** A handler or job run, which keeps its task to the end. */
+    ENTRY,
+    /** A thread or submitted task, which may turn out to be a long-lived loop. */
+    WORKER,
+    /** A library's internals, whose operations are not the application's. */
+    SUPPRESSED
+  }
+
+  /**
+   * One pass of a loop.
+   *
+   * @param trace null if {@code task} was handed over through a queue
+   * @param implicit whether the trace is a job that an operation outside any trace started
+   */
+  record Iteration(Task task, @Nullable RootTrace trace, boolean implicit) {}
+
+  Activation(ThreadContext thread, @Nullable Activation outer, Kind kind, @Nullable Task task) {
+    this.thread = thread;
+    this.outer = outer;
+    this.kind = kind;
+    ownTask = task;
+  }
+
+  @Nullable Task getTask() {
+    return iteration == null ? ownTask : iteration.task;
+  }
+
+  void endIteration() {
+    Iteration ending = iteration;
+    iteration = null;
+    if (ending != null && ending.trace != null) {
+      ending.trace.end(Completion.REPLIED);
+    } else if (ending != null) {
+      ending.task.end();
+    }
+  }
+
+  /** Ends the frame's own task and its iteration, leaving the frame outside any trace. */
+  void leaveTrace() {
+    endIteration();
+    if (ownTask != null) {
+      ownTask.end();
+      ownTask = null;
+    }
+  }
+
+  /** Restores the thread's previous context. It does not end the activated task. */
+  @Override
+  public void close() {
+    if (outer != null) {
+      thread.top = outer;
+    }
+    endIteration();
+  }
+}

@@ -1,0 +1,32 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.site.SiteCapture;
+
+/** The process-wide collaborators of the hooks. Set once, before any class is instrumented. */
+@SuppressWarnings("NullAway.Init")
+public final class AgentRuntime {
+  private static Backend backend;
+  private static Redactor redactor;
+  private static SiteCapture sites;
+
+  private AgentRuntime() {}
+
+  public static void initialize(Backend selectedBackend, Redactor selectedRedactor) {
+    backend = selectedBackend;
+    redactor = selectedRedactor;
+    sites = new SiteCapture(backend.getOrigin().service());
+  }
+
+  public static Backend getBackend() {
+    return backend;
+  }
+
+  public static Redactor getRedactor() {
+    return redactor;
+  }
+
+  static SiteCapture getSites() {
+    return sites;
+  }
+}

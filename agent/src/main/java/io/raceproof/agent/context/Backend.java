@@ -1,0 +1,64 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.agent.weave.UnwatchedCounter;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where hooks' observations go: to the collectors in record mode, or to a sandbox in replay mode.
+ * The default methods are record mode's. Implementations are thread-safe.
+ */
+public interface Backend extends UnwatchedCounter {
+  Origin getOrigin();
+
+  HybridClock getClock();
+
+  /** Accepts a completed event. */
+  void emit(Event event);
+
+  /** Holds the keys' windows open until the returned action runs. */
+  default Runnable beginAccess(long[] keyHashes) {
+    return () -> {};
+  }
+
+  /** Whether new traces may start; false while the kill switch is on. */
+  default boolean isEnabled() {
+    return true;
+  }
+
+  /** Whether this is replay mode. The methods below are called only if it is. */
+  default boolean isReplay() {
+    return false;
+  }
+
+  /** Returns a future that completes when the {@code pending} command may execute. */
+  default CompletableFuture<Void> gateCommand(Event pending) {
+    return CompletableFuture.allOf();
+  }
+
+  /** As {@link #gateCommand}, for a consumer's fetch. The event's trace id is 0. */
+  default CompletableFuture<Void> gatePoll(Event pending) {
+    return CompletableFuture.allOf();
+  }
+
+  /** Announces a call before it is sent, without blocking. The request may lack its body. */
+  default void announceCall(Event pending) {}
+
+  /** Blocks until the job run or delivery may start, and returns its trace id. */
+  default long admitRootEntry(Event pending) {
+    return pending.position().traceId();
+  }
+
+  /** Returns the clock or random value that {@code task} consumes instead of {@code realValue}. */
+  default long supplyValue(Task task, ConsumedValue.Source source, int callerHash, long realValue) {
+    return realValue;
+  }
+
+  /** Performs a sleep of application code. Returns false if the real sleep must still happen. */
+  default boolean sleepVirtually(long nanos) throws InterruptedException {
+    return false;
+  }
+}

@@ -1,0 +1,81 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One outgoing request. It forks the callee's branch, which is joined only by a task that consumes
+ * the reply. Thread-safe.
+ */
+public final class Call implements Joinable {
+  private final Step step;
+  private final AtomicBoolean emitted = new AtomicBoolean();
+  private volatile @Nullable Release reply;
+  private volatile long repliedMicros;
+
+  private Call(Step step) {
+    this.step = step;
+  }
+
+  /** Forks from the current task. Returns null if the call is not to be recorded. */
+  public static @Nullable Call begin() {
+    Task task = Tracer.getOrStartTask();
+    return task == null
+        ? null
+        : new Call(Step.start(task.scope, task.clock.forkBranch(), Tracer.captureSite(task)));
+  }
+
+  /** Returns the value of the request's {@link CausalContext#HEADER_NAME} header. */
+  public String formatContextHeader() {
+    return step.scope().createContext(step.label(), step.startMicros()).formatHeader();
+  }
+
+  /** Tells the sandbox that the call is about to be sent. Only for replay mode. */
+  public void announce(Operation pending) {
+    AgentRuntime.getBackend().announceCall(step.createEvent(EventKind.CALL, 0, pending));
+  }
+
+  /**
+   * Makes the call joinable.
+   *
+   * @param contextHeader the reply's context, if any
+   * @return whether an instrumented callee answered this very call
+   */
+  public boolean receiveReply(@Nullable String contextHeader) {
+    CausalContext callee = CausalContext.parseHeader(contextHeader);
+    long traceId = step.scope().traceId;
+    Label fork = step.label();
+    boolean instrumented = false;
+    Label last = new Label(fork.path().appendStep(0), fork.unjoined(), fork.inexact());
+    if (callee != null
+        && callee.traceId() == traceId
+        && callee.label().path().isInside(fork.path())) {
+      AgentRuntime.getBackend().getClock().observePeer(callee.sentMicros());
+      last = callee.label();
+      instrumented = true;
+    }
+    repliedMicros = Step.readClock();
+    reply = new Release(traceId, fork.path(), last);
+    return instrumented;
+  }
+
+  /** Emits the event. Only the first call has an effect. */
+  public void finish(Operation operation) {
+    if (emitted.compareAndSet(false, true)) {
+      long endMicros = repliedMicros == 0 ? Step.readClock() : repliedMicros;
+      AgentRuntime.getBackend().emit(step.createEvent(EventKind.CALL, endMicros, operation));
+    }
+  }
+
+  @Override
+  public void joinInto(Task joiner) {
+    Release received = reply;
+    if (received != null) {
+      received.joinInto(joiner);
+    }
+  }
+}

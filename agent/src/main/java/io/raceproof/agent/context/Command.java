@@ -1,0 +1,103 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One store or broker command. It begins on the thread that issues it, and may be gated and
+ * finished on any thread.
+ */
+public final class Command {
+  private final Task task;
+  private final Label label;
+  private final Site site;
+  private final TaskState state;
+  private final Runnable endAccess;
+  private volatile long startMicros;
+
+  private Command(Task task, Site site, long[] keyHashes) {
+    this.task = task;
+    this.site = site;
+    label = task.clock.nextLabel();
+    state = task.scope.getTaskState();
+    endAccess = AgentRuntime.getBackend().beginAccess(keyHashes);
+    startMicros = Step.readClock();
+  }
+
+  /**
+   * Takes the current task's next step. Application code outside any trace starts an implicit job.
+   * The caller must call {@link #finish} or {@link #discard}.
+   *
+   * @param keyHashes {@link Resource#hashKey()} of each key, whose windows stay open until the end
+   * @return null if the command is not to be recorded
+   */
+  public static @Nullable Command begin(long... keyHashes) {
+    Task task = Tracer.getOrStartTask();
+    return task == null ? null : new Command(task, Tracer.captureSite(task), keyHashes);
+  }
+
+  /** As {@link #begin(long...)}, for a task and site that were captured earlier. */
+  public static Command beginAt(Task task, Site site, long... keyHashes) {
+    return new Command(task, site, keyHashes);
+  }
+
+  /** Ends this thread's loop iteration, and in replay mode gates a consumer's fetch. */
+  public static CompletableFuture<Void> gatePoll(Operation pending, List<Access> accesses) {
+    Tracer.endIteration();
+    Backend backend = AgentRuntime.getBackend();
+    if (!backend.isReplay()) {
+      return CompletableFuture.allOf();
+    }
+    Site site = AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""));
+    Step step = Step.start(new EntryScope(0, Step.readClock(), site), Label.of(0), site);
+    return backend.gatePoll(step.createEvent(EventKind.COMMAND, 0, pending, accesses, List.of()));
+  }
+
+  public Task getTask() {
+    return task;
+  }
+
+  public Site getSite() {
+    return site;
+  }
+
+  /** Returns a future that completes when the command may be sent: at once in record mode. */
+  public CompletableFuture<Void> gate(Operation pending, List<Access> accesses) {
+    Backend backend = AgentRuntime.getBackend();
+    if (!backend.isReplay()) {
+      return CompletableFuture.allOf();
+    }
+    return backend
+        .gateCommand(createEvent(pending, accesses, List.of()))
+        .thenRun(() -> startMicros = Step.readClock());
+  }
+
+  /** Emits the event. Call it once. */
+  public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+    try {
+      AgentRuntime.getBackend().emit(createEvent(operation, accesses, messages));
+    } finally {
+      endAccess.run();
+    }
+  }
+
+  /** Ends a command that was never sent, without an event. */
+  public void discard() {
+    endAccess.run();
+  }
+
+  private Event createEvent(
+      Operation operation, List<Access> accesses, List<MessageLink> messages) {
+    return new Step(task.scope, label, site, state, startMicros)
+        .createEvent(EventKind.COMMAND, Step.readClock(), operation, accesses, messages);
+  }
+}

@@ -1,0 +1,97 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.TaskClock;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The handling of one request, delivery or job run. It emits one event. Thread-safe. */
+public final class Entry {
+  private final Task task;
+  private final Step step;
+  private final AtomicBoolean emitted = new AtomicBoolean();
+  private volatile long respondedMicros;
+
+  private Entry(EntryScope scope, TaskClock clock) {
+    task = new Task(scope, clock);
+    step = Step.start(scope, clock.nextLabel(), scope.getSite());
+  }
+
+  /**
+   * Starts handling a request; the caller activates and ends {@link #getTask()}.
+   *
+   * @param contextHeader the request's {@link CausalContext}; null or malformed starts a trace
+   */
+  public static Entry startRequest(@Nullable String contextHeader, String endpoint) {
+    CausalContext caller = CausalContext.parseHeader(contextHeader);
+    if (caller == null) {
+      return startRoot(generateTraceId(), endpoint, false);
+    }
+    AgentRuntime.getBackend().getClock().observePeer(caller.sentMicros());
+    Site site = AgentRuntime.getSites().getEntrySite(endpoint);
+    return new Entry(new EntryScope(caller, site), TaskClock.startBranch(caller.label()));
+  }
+
+  static Entry startRoot(long traceId, String endpoint, boolean detached) {
+    EntryScope scope =
+        new EntryScope(traceId, Step.readClock(), AgentRuntime.getSites().getEntrySite(endpoint));
+    if (detached) {
+      scope.detach();
+    }
+    return new Entry(scope, TaskClock.startRoot());
+  }
+
+  static long generateTraceId() {
+    long traceId = ThreadLocalRandom.current().nextLong();
+    return traceId == 0 ? 1 : traceId;
+  }
+
+  public Task getTask() {
+    return task;
+  }
+
+  /**
+   * Marks the point where the response leaves; later work is concurrent with the caller's.
+   *
+   * @return the context for the response to carry
+   */
+  public CausalContext respond() {
+    Task current = Tracer.getCurrentTask();
+    Label released =
+        (current != null && current.scope == task.scope ? current : task).releaseLabel();
+    respondedMicros = Step.readClock();
+    task.scope.detach();
+    return task.scope.createContext(released, respondedMicros);
+  }
+
+  /** Emits the entry's event. Only the first call has an effect. */
+  public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+    if (emitted.compareAndSet(false, true)) {
+      AgentRuntime.getBackend().emit(createEvent(operation, accesses, messages));
+    }
+  }
+
+  Event createEvent(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+    // The route may have been named after the start.
+    TaskState initial = step.state();
+    TaskState state =
+        new TaskState(
+            task.scope.getTaskState().rootEndpointId(),
+            initial.detached(),
+            initial.lockDigest(),
+            initial.clockUncertaintyMicros());
+    long endMicros = respondedMicros == 0 ? Step.readClock() : respondedMicros;
+    return new Step(task.scope, step.label(), task.scope.getSite(), state, step.startMicros())
+        .createEvent(EventKind.ENTRY, endMicros, operation, accesses, messages);
+  }
+}

@@ -1,0 +1,90 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all tasks of one entry share. Thread-safe. */
+final class EntryScope {
+  final long traceId;
+  final long traceStartMicros;
+  final StepPath entryPath;
+  private final @Nullable CausalContext caller;
+  private final List<String> heldLocks = new ArrayList<>();
+  private volatile Site site;
+  private volatile int lockDigest;
+  private volatile boolean detached;
+
+  /** Creates the scope of a trace's root entry. */
+  EntryScope(long traceId, long startMicros, Site site) {
+    this.traceId = traceId;
+    this.site = site;
+    traceStartMicros = startMicros;
+    entryPath = StepPath.of(0);
+    caller = null;
+  }
+
+  EntryScope(CausalContext caller, Site site) {
+    this.caller = caller;
+    this.site = site;
+    traceId = caller.traceId();
+    traceStartMicros = caller.traceStartMicros();
+    entryPath = caller.label().path().appendStep(0);
+    lockDigest = caller.lockDigest();
+    detached = caller.detached();
+  }
+
+  Site getSite() {
+    return site;
+  }
+
+  void setSite(Site entrySite) {
+    site = entrySite;
+  }
+
+  /** Records that no caller waits for this entry's further work. */
+  void detach() {
+    detached = true;
+  }
+
+  boolean isDetached() {
+    return detached;
+  }
+
+  TaskState getTaskState() {
+    int rootEndpointId = caller == null ? (int) site.id() : caller.rootEndpointId();
+    int uncertaintyMicros = AgentRuntime.getBackend().getClock().getUncertaintyMicros();
+    return new TaskState(rootEndpointId, detached, lockDigest, uncertaintyMicros);
+  }
+
+  CausalContext createContext(Label label, long sentMicros) {
+    TaskState state = getTaskState();
+    return new CausalContext(
+        traceId,
+        label,
+        traceStartMicros,
+        sentMicros,
+        state.rootEndpointId(),
+        state.detached(),
+        state.lockDigest());
+  }
+
+  synchronized void setLockHeld(String key, boolean held) {
+    if (held ? !heldLocks.contains(key) && heldLocks.add(key) : heldLocks.remove(key)) {
+      // Each pattern counts once, so that the digest does not depend on the number of keys.
+      Set<Long> patterns = new HashSet<>();
+      for (String lock : heldLocks) {
+        patterns.add(KeyPattern.hashPattern(lock));
+      }
+      lockDigest = (caller == null ? 0 : caller.lockDigest()) + patterns.hashCode();
+    }
+  }
+}

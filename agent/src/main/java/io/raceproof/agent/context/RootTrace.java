@@ -1,0 +1,61 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import java.util.List;
+
+/** A delivery or job run: a trace whose root entry has no caller and no response. */
+public final class RootTrace {
+  private final Entry entry;
+  private final Operation operation;
+  private final List<MessageLink> messages;
+
+  private RootTrace(Entry entry, Operation operation, List<MessageLink> messages) {
+    this.entry = entry;
+    this.operation = operation;
+    this.messages = messages;
+  }
+
+  /** Starts the trace without activating it. In replay mode it blocks until admitted. */
+  public static RootTrace start(String endpoint, Operation operation, List<MessageLink> messages) {
+    Backend backend = AgentRuntime.getBackend();
+    Entry entry = Entry.startRoot(Entry.generateTraceId(), endpoint, true);
+    if (backend.isReplay()) {
+      Event pending =
+          entry.createEvent(withCompletion(operation, Completion.PENDING), List.of(), messages);
+      entry = Entry.startRoot(backend.admitRootEntry(pending), endpoint, true);
+    }
+    return new RootTrace(entry, operation, messages);
+  }
+
+  static RootTrace startJob(String name) {
+    return start(
+        "JOB " + name,
+        new Operation(Protocol.JOB, name, Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
+        List.of());
+  }
+
+  public Task getTask() {
+    return entry.getTask();
+  }
+
+  /** Ends the root task and emits the entry. Idempotent. */
+  public void end(Completion completion) {
+    getTask().end();
+    entry.finish(withCompletion(operation, completion), List.of(), messages);
+  }
+
+  private static Operation withCompletion(Operation operation, Completion completion) {
+    return new Operation(
+        operation.protocol(),
+        operation.target(),
+        operation.request(),
+        operation.response(),
+        completion,
+        operation.seedHints());
+  }
+}

@@ -1,0 +1,160 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.clock.TaskClock;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sequential unit of work inside a trace: an entry's handler, or work forked from it. It runs
+ * on one thread at a time, but its replies and its response may arrive on others. Thread-safe.
+ */
+public final class Task implements Joinable {
+  /** Values past this count are not recorded; replay derives them. */
+  private static final int MAX_VALUE_COUNT = 512;
+
+  final EntryScope scope;
+  final TaskClock clock;
+  private final List<ConsumedValue> values = new ArrayList<>();
+  private volatile List<Release> releases = List.of();
+  private volatile boolean ended;
+  private volatile @Nullable Object backendState;
+
+  Task(EntryScope scope, TaskClock clock) {
+    this.scope = scope;
+    this.clock = clock;
+  }
+
+  public long getTraceId() {
+    return scope.traceId;
+  }
+
+  /** Returns the prefix of this task's steps and VALUES event. {@link #release} extends it. */
+  public StepPath getPath() {
+    return clock.getBranch();
+  }
+
+  public StepPath getEntryPath() {
+    return scope.entryPath;
+  }
+
+  public StepPath getNextStepPath() {
+    return clock.peekLabel().path();
+  }
+
+  public @Nullable Object getBackendState() {
+    return backendState;
+  }
+
+  public void setBackendState(Object state) {
+    backendState = state;
+  }
+
+  /** Names the entry's route, for the sites of all later events. */
+  public void setEndpoint(String endpoint) {
+    scope.setSite(AgentRuntime.getSites().getEntrySite(endpoint));
+  }
+
+  public void acquireLock(String key) {
+    scope.setLockHeld(key, true);
+  }
+
+  /** Does nothing if the lock {@code key} is not held. */
+  public void releaseLock(String key) {
+    scope.setLockHeld(key, false);
+  }
+
+  /** Takes a step that starts a concurrent task. */
+  public Task fork() {
+    return new Task(scope, TaskClock.startBranch(clock.forkBranch())).skipEntryStep();
+  }
+
+  /** Returns all work so far, for a joiner that does not wait for this task's end. */
+  public Joinable release() {
+    releaseLabel();
+    List<Release> released = releases;
+    return joiner -> joinAll(released, joiner);
+  }
+
+  /** Emits the consumed values and makes the task joinable. Idempotent. */
+  public synchronized void end() {
+    if (!ended) {
+      closeBranch(clock.getBranch(), clock.nextLabel());
+      ended = true;
+    }
+  }
+
+  @Override
+  public void joinInto(Task joiner) {
+    if (ended) {
+      joinAll(releases, joiner);
+    }
+  }
+
+  /** Step 0 of a branch is reserved for an entry. */
+  Task skipEntryStep() {
+    clock.nextLabel();
+    return this;
+  }
+
+  /** Returns a label on the task's first branch that follows all work so far. */
+  synchronized Label releaseLabel() {
+    closeBranch(clock.getBranch(), clock.releaseLabel());
+    Label latest = releases.get(releases.size() - 1).last();
+    return new Label(releases.get(0).last().path(), latest.unjoined(), latest.inexact());
+  }
+
+  void joinBranch(StepPath branch, Label last) {
+    if (!clock.joinBranch(branch, last)) {
+      ByteWriter writer = new ByteWriter(32);
+      last.writeTo(writer);
+      emitRuntimeEvent(EventKind.JOIN, clock.nextLabel(), writer.toBytes());
+    }
+  }
+
+  /** Records a clock or random value, and returns the value that the application must see. */
+  public long consumeValue(ConsumedValue.Source source, int callerHash, long realValue) {
+    Backend backend = AgentRuntime.getBackend();
+    long value =
+        backend.isReplay() ? backend.supplyValue(this, source, callerHash, realValue) : realValue;
+    synchronized (this) {
+      if (values.size() < MAX_VALUE_COUNT) {
+        values.add(new ConsumedValue(source, callerHash, value));
+      }
+    }
+    return value;
+  }
+
+  private static void joinAll(List<Release> released, Task joiner) {
+    for (Release release : released) {
+      release.joinInto(joiner);
+    }
+  }
+
+  /** The values take the branch's last step, so that consuming them shifts no other step. */
+  private void closeBranch(StepPath branch, Label last) {
+    List<Release> extended = new ArrayList<>(releases);
+    extended.add(new Release(scope.traceId, branch, last));
+    releases = extended;
+    if (!values.isEmpty()) {
+      emitRuntimeEvent(EventKind.VALUES, last, ConsumedValue.encodeAll(values));
+      values.clear();
+    }
+  }
+
+  private void emitRuntimeEvent(EventKind kind, Label label, Bytes content) {
+    Step step = Step.start(scope, label, scope.getSite());
+    Operation operation =
+        new Operation(Protocol.RUNTIME, "", content, Bytes.EMPTY, Completion.REPLIED);
+    AgentRuntime.getBackend().emit(step.createEvent(kind, step.startMicros(), operation));
+  }
+}

@@ -1,0 +1,116 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.agent.context.Activation.Iteration;
+import io.raceproof.agent.context.Activation.Kind;
+import io.raceproof.agent.site.SiteCapture;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Site;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the calling thread's current task. */
+public final class Tracer {
+  /** An implicit job whose loop never waits is split into traces of this duration. */
+  private static final long MAX_IMPLICIT_JOB_MICROS = 60_000_000;
+
+  private Tracer() {}
+
+  public static @Nullable Task getCurrentTask() {
+    return ThreadContext.getCurrent().top.getTask();
+  }
+
+  /** Whether a request handler or a scheduled job runs here, as opposed to a loop or no trace. */
+  public static boolean isInsideEntry() {
+    Activation top = ThreadContext.getCurrent().top;
+    return top.ownTask != null && (top.kind == Kind.ENTRY || !top.ownTask.scope.isDetached());
+  }
+
+  /**
+   * Returns the current task. Outside any trace, it starts an implicit job if application code is
+   * on the stack, and otherwise returns null.
+   */
+  public static @Nullable Task getOrStartTask() {
+    Activation top = ThreadContext.getCurrent().top;
+    if (top.iteration != null
+        && top.iteration.implicit()
+        && Step.readClock() - top.iteration.task().scope.traceStartMicros
+            > MAX_IMPLICIT_JOB_MICROS) {
+      top.endIteration();
+    }
+    if (top.getTask() == null
+        && top.kind != Kind.SUPPRESSED
+        && AgentRuntime.getBackend().isEnabled()) {
+      String jobName = SiteCapture.findOutermostMethod();
+      if (jobName != null) {
+        RootTrace job = RootTrace.startJob(jobName);
+        top.iteration = new Iteration(job.getTask(), job, true);
+      }
+    }
+    return top.getTask();
+  }
+
+  /** Returns the site of an operation that the calling thread performs for {@code task}. */
+  public static Site captureSite(Task task) {
+    return AgentRuntime.getSites().captureSite(task.scope.getSite());
+  }
+
+  /** Makes an entry's {@code task} current until the result is closed. */
+  public static Activation activate(Task task) {
+    return ThreadContext.getCurrent().push(Kind.ENTRY, task);
+  }
+
+  /** As {@link #activate}, for a forked task, or for work that belongs to no trace. */
+  public static Activation activateWorker(@Nullable Task task) {
+    return ThreadContext.getCurrent().push(Kind.WORKER, task);
+  }
+
+  /** Hides the calling thread's operations from all hooks until the result is closed. */
+  public static Activation suppress() {
+    return ThreadContext.getCurrent().push(Kind.SUPPRESSED, null);
+  }
+
+  /**
+   * Starts a delivery's trace on this thread. It lasts until {@link #endIteration}, the next
+   * delivery, or the end of the enclosing task or thread. In replay mode it blocks until admitted.
+   */
+  public static void startDelivery(
+      String endpoint, Operation operation, List<MessageLink> messages) {
+    Activation top = ThreadContext.getCurrent().top;
+    top.endIteration();
+    if (AgentRuntime.getBackend().isEnabled()) {
+      RootTrace delivery = RootTrace.start(endpoint, operation, messages);
+      top.iteration = new Iteration(delivery.getTask(), delivery, false);
+    }
+  }
+
+  /**
+   * Ends this thread's delivery or implicit job, because its loop waits for more work. A worker
+   * that a request started leaves that request's trace, once the request has been answered.
+   */
+  public static void endIteration() {
+    Activation top = ThreadContext.getCurrent().top;
+    if (isInsideEntry()) {
+      top.endIteration();
+    } else {
+      top.leaveTrace();
+    }
+  }
+
+  /** Runs {@code body} as one run of the job {@code name}, in a trace of its own. */
+  public static void runJob(String name, Runnable body) {
+    if (!AgentRuntime.getBackend().isEnabled()) {
+      body.run();
+      return;
+    }
+    RootTrace job = RootTrace.startJob(name);
+    Completion completion = Completion.FAILED;
+    try (Activation ignored = activate(job.getTask())) {
+      body.run();
+      completion = Completion.REPLIED;
+    } finally {
+      job.end(completion);
+    }
+  }
+}

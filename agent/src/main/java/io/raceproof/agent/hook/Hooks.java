@@ -1,0 +1,27 @@
+package io.raceproof.agent.hook;
+
+import io.raceproof.agent.weave.Hook;
+import java.util.List;
+
+/** The registry of hooks: one package per library. */
+public final class Hooks {
+  private static final String ROOT = "io.raceproof.agent.hook.";
+
+  public static final List<Hook> ALL =
+      List.of(
+          Hook.forBootstrap(
+              "jdk-concurrent",
+              ROOT + "concurrent",
+              "java.util.concurrent.",
+              "java.util.Timer",
+              "java.lang.Thread",
+              "java.lang.VirtualThread"),
+          Hook.forLibrary(
+              "jdk-http-server",
+              ROOT + "jdkserver",
+              "sun.net.httpserver.",
+              "com.sun.net.httpserver."),
+          Hook.forLibrary("jdk-http-client", ROOT + "jdkclient", "jdk.internal.net.http."));
+
+  private Hooks() {}
+}

@@ -1,0 +1,99 @@
+package io.raceproof.agent.record;
+
+import io.raceproof.agent.AgentSettings;
+import io.raceproof.agent.context.Backend;
+import io.raceproof.emitter.Emitter;
+import io.raceproof.emitter.EmitterSettings;
+import io.raceproof.emitter.EventBuffer;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** Record mode: hands events to the emitter, and never blocks. Thread-safe. */
+public final class RecordBackend implements Backend {
+  private static final long KILL_SWITCH_POLL_NANOS = 200_000_000;
+
+  private final Origin origin;
+  private final EventBuffer buffer;
+  private volatile boolean enabled = true;
+
+  private RecordBackend(Origin origin, EventBuffer buffer) {
+    this.origin = origin;
+    this.buffer = buffer;
+  }
+
+  public static RecordBackend start(Origin origin) throws IOException {
+    List<String> collectors = AgentSettings.getCollectors();
+    if (collectors.isEmpty()) {
+      throw new IllegalArgumentException("set -Draceproof.collectors or RACEPROOF_COLLECTORS");
+    }
+    Emitter emitter =
+        Emitter.start(
+            new EmitterSettings(
+                origin,
+                collectors,
+                AgentSettings.getCredentialsDirectory(),
+                EmitterSettings.DEFAULT_BUFFER_BYTES));
+    Runtime.getRuntime().addShutdownHook(new Thread(emitter::close, "raceproof-shutdown"));
+    RecordBackend backend = new RecordBackend(origin, emitter.getBuffer());
+    Path killSwitchFile = AgentSettings.getKillSwitchFile();
+    if (killSwitchFile != null) {
+      backend.enabled = !Files.exists(killSwitchFile);
+      Thread watcher =
+          new Thread(() -> backend.watchKillSwitch(killSwitchFile), "raceproof-kill-switch");
+      watcher.setDaemon(true);
+      watcher.start();
+    }
+    return backend;
+  }
+
+  @Override
+  public Origin getOrigin() {
+    return origin;
+  }
+
+  @Override
+  public HybridClock getClock() {
+    return buffer.getClock();
+  }
+
+  @Override
+  public void emit(Event event) {
+    buffer.emitEvent(event);
+  }
+
+  @Override
+  public Runnable beginAccess(long[] keyHashes) {
+    return buffer.beginCommand(keyHashes)::end;
+  }
+
+  @Override
+  public boolean isEnabled() {
+    return enabled;
+  }
+
+  @Override
+  public void countUnwatched(String library, String description) {
+    buffer.countUnwatched(library, description);
+  }
+
+  /** Reports each disabled interval as a gap in advance, so that no seal covers it. */
+  private void watchKillSwitch(Path file) {
+    while (!Thread.currentThread().isInterrupted()) {
+      boolean disabled = Files.exists(file);
+      if (disabled || !enabled) {
+        long nowMicros = getClock().readMicros();
+        buffer.recordGap(
+            Gap.Cause.DISABLED, nowMicros, nowMicros + 2 * KILL_SWITCH_POLL_NANOS / 1000);
+      }
+      enabled = !disabled;
+      LockSupport.parkNanos(KILL_SWITCH_POLL_NANOS);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.raceproof.agent.redact;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces credentials, card numbers and configured fields with keyed tokens of the same length and
+ * format, before they are recorded. It never modifies its input. Thread-safe.
+ */
+public final class Redactor {
+  /** Replay mode's redactor, which changes nothing: a sandbox's input is already redacted. */
+  public static final Redactor DISABLED = new Redactor(null, List.of());
+
+  private static final String KEY_FILE_NAME = "redaction.key";
+
+  private final @Nullable Tokenizer tokenizer;
+  private final FieldValues fields;
+
+  Redactor(byte @Nullable [] key, List<String> configuredFields) {
+    tokenizer = key == null ? null : new Tokenizer(key);
+    List<String> names = new ArrayList<>(configuredFields);
+    names.addAll(
+        List.of(
+            "password",
+            "passwd",
+            "client_secret",
+            "api_key",
+            "access_token",
+            "refresh_token",
+            "id_token",
+            "cvv",
+            "cvc"));
+    fields = new FieldValues(names);
+  }
+
+  /** Uses the cluster's key or, without {@code credentialsDirectory}, this user's local key. */
+  public static Redactor create(@Nullable Path credentialsDirectory, List<String> configuredFields)
+      throws IOException {
+    String key =
+        credentialsDirectory == null
+            ? LocalKey.loadOrCreate(KEY_FILE_NAME)
+            : Files.readString(credentialsDirectory.resolve(KEY_FILE_NAME));
+    if (key.isBlank()) {
+      throw new IOException(KEY_FILE_NAME + " is empty");
+    }
+    return new Redactor(key.strip().getBytes(StandardCharsets.UTF_8), configuredFields);
+  }
+
+  /** Returns {@code value} itself if it holds no secret, and otherwise a copy of equal length. */
+  public byte[] redactValue(byte[] value) {
+    if (tokenizer == null) {
+      return value;
+    }
+    byte[] withoutCards = CardNumbers.redact(value, tokenizer);
+    byte[] result = fields.redact(value, tokenizer);
+    return result == value ? withoutCards : restoreCardTokens(value, withoutCards, result);
+  }
+
+  /** As {@link #redactValue}, for a key, a URI or other text. */
+  public String redactText(String text) {
+    byte[] original = text.getBytes(StandardCharsets.UTF_8);
+    byte[] redacted = redactValue(original);
+    return redacted == original ? text : new String(redacted, StandardCharsets.UTF_8);
+  }
+
+  /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */
+  public byte[] redactField(String name, byte[] value) {
+    if (tokenizer == null || !fields.containsName(name)) {
+      return redactValue(value);
+    }
+    byte[] result = value.clone();
+    tokenizer.replaceText(result, 0, result.length);
+    return restoreCardTokens(value, CardNumbers.redact(value, tokenizer), result);
+  }
+
+  /** Returns the value to record for the header {@code name}, which must be in lower case. */
+  public String redactHeader(String name, String value) {
+    if (tokenizer != null && (CredentialHeaders.isCredential(name) || fields.containsName(name))) {
+      return CredentialHeaders.redact(name, value, tokenizer);
+    }
+    return redactText(value);
+  }
+
+  /** A card number gets the same token inside a redacted field as anywhere else. */
+  private static byte[] restoreCardTokens(byte[] original, byte[] withoutCards, byte[] result) {
+    for (int index = 0; withoutCards != original && index < original.length; index++) {
+      if (withoutCards[index] != original[index]) {
+        int start = index;
+        while (start > 0 && CardNumbers.isNumberPart(original[start - 1])) {
+          start--;
+        }
+        while (index < original.length && CardNumbers.isNumberPart(original[index])) {
+          index++;
+        }
+        System.arraycopy(withoutCards, start, result, start, index - start);
+      }
+    }
+    return result;
+  }
+}

@@ -1,0 +1,96 @@
+package io.raceproof.agent.weave;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.FieldVisitor;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Applies one hook's advice to one class. Methods without advice are copied unparsed. */
+final class ClassWeaver extends ClassVisitor {
+  private static final int MAJOR_VERSION_OFFSET = 6;
+  private static final int SKIPPED_METHODS =
+      Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE | Opcodes.ACC_BRIDGE;
+
+  private final Map<String, Type> fieldTypes = new HashMap<>();
+  private final MethodWeaver.Owner owner;
+  private final String bridgeName;
+  private final List<AdviceMethod> adviceMethods;
+  private final List<AdviceMethod> unmatched;
+
+  private ClassWeaver(
+      ClassReader reader, ClassWriter writer, String bridgeName, List<AdviceMethod> advice) {
+    super(Opcodes.ASM9, writer);
+    boolean hasFrames = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_6;
+    owner = new MethodWeaver.Owner(reader.getClassName(), fieldTypes, hasFrames);
+    this.bridgeName = bridgeName;
+    adviceMethods = advice;
+    unmatched = new ArrayList<>(advice);
+  }
+
+  /**
+   * Returns the woven class file.
+   *
+   * @throws IllegalArgumentException if the class lacks a member that the advice requires
+   */
+  static byte[] weaveClass(byte[] classFile, String bridgeName, List<AdviceMethod> advice) {
+    ClassReader reader = new ClassReader(classFile);
+    ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+    ClassWeaver weaver = new ClassWeaver(reader, writer, bridgeName, advice);
+    reader.accept(weaver, ClassReader.EXPAND_FRAMES);
+    for (AdviceMethod method : weaver.unmatched) {
+      if (!method.optional) {
+        throw new IllegalArgumentException("no method " + method);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  @Override
+  public FieldVisitor visitField(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      @Nullable Object value) {
+    if ((access & Opcodes.ACC_STATIC) == 0) {
+      fieldTypes.put(name, Type.getType(descriptor));
+    }
+    return super.visitField(access, name, descriptor, signature, value);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
+    MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
+    List<AdviceMethod> matching = new ArrayList<>();
+    for (AdviceMethod advice : adviceMethods) {
+      if ((access & SKIPPED_METHODS) == 0 && advice.matches(name, descriptor)) {
+        matching.add(advice);
+      }
+    }
+    if (matching.isEmpty()) {
+      return output;
+    }
+    unmatched.removeAll(matching);
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+      @Override
+      public void visitEnd() {
+        new MethodWeaver(owner, this, bridgeName).weaveAdvice(matching);
+        accept(output);
+      }
+    };
+  }
+}

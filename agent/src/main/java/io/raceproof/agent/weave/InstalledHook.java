@@ -1,0 +1,124 @@
+package io.raceproof.agent.weave;
+
+import io.raceproof.agent.util.AgentLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The run-time state of one {@link Hook}. A hook that does not fit its library turns off for good,
+ * including the advice that is already woven, and is reported as unwatched. Thread-safe.
+ */
+final class InstalledHook {
+  private final int id;
+  private final Hook hook;
+  private final ClassInjector injector;
+  private final UnwatchedCounter unwatched;
+  private final String bridgeName;
+  private final Set<@Nullable ClassLoader> bridgedLoaders =
+      Collections.newSetFromMap(new WeakHashMap<>());
+  private final AtomicBoolean failureLogged = new AtomicBoolean();
+  private volatile @Nullable List<AdviceMethod> adviceMethods;
+  private volatile boolean enabled = true;
+
+  InstalledHook(int id, Hook hook, ClassInjector injector, UnwatchedCounter unwatched) {
+    this.id = id;
+    this.hook = hook;
+    this.injector = injector;
+    this.unwatched = unwatched;
+    bridgeName = hook.packageName().replace('.', '/') + "/GeneratedBridge" + id;
+  }
+
+  boolean isEnabled() {
+    return enabled;
+  }
+
+  List<AdviceMethod> findAdvice(String className) throws IOException {
+    for (String prefix : hook.typePrefixes()) {
+      if (className.startsWith(prefix)) {
+        List<AdviceMethod> matching = new ArrayList<>();
+        for (AdviceMethod advice : getAdviceMethods()) {
+          if (advice.types.contains(className)) {
+            matching.add(advice);
+          }
+        }
+        return matching;
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the woven class file, or null if this hook does not change the class. */
+  byte @Nullable [] weaveClass(
+      Module module, @Nullable ClassLoader loader, String className, byte[] classFile) {
+    try {
+      List<AdviceMethod> advice = enabled ? findAdvice(className) : List.of();
+      if (advice.isEmpty()) {
+        return null;
+      }
+      byte[] woven = ClassWeaver.weaveClass(classFile, bridgeName, advice);
+      defineBridge(loader);
+      if (loader != null) {
+        injector.addReadEdge(module, loader);
+      }
+      return woven;
+    } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
+      disable(className + ": " + failure.getMessage());
+      return null;
+    }
+  }
+
+  /** Runs on the first advice call, outside any transformer, since it may load library classes. */
+  void injectHelpers(@Nullable ClassLoader loader) {
+    try {
+      if (hook.injected()) {
+        injector.injectPackage(hook.packageName(), loader);
+      }
+    } catch (IOException | ReflectiveOperationException | RuntimeException failure) {
+      disable(String.valueOf(failure.getCause() == null ? failure : failure.getCause()));
+    }
+  }
+
+  void reportFailure(Throwable failure) {
+    if (failureLogged.compareAndSet(false, true)) {
+      AgentLog.logFailure("advice of hook " + hook.library() + " failed", failure);
+    }
+    if (failure instanceof LinkageError) {
+      disable(failure.toString());
+    } else {
+      unwatched.countUnwatched(hook.library(), "advice failed: " + failure.getClass().getName());
+    }
+  }
+
+  private void disable(String reason) {
+    enabled = false;
+    AgentLog.logWarning("hook " + hook.library() + " is off: unsupported version: " + reason);
+    unwatched.countUnwatched(hook.library(), "unsupported version: " + reason);
+  }
+
+  private synchronized void defineBridge(@Nullable ClassLoader loader)
+      throws IOException, ReflectiveOperationException {
+    ClassLoader target = hook.injected() ? loader : null;
+    if (bridgedLoaders.add(target)) {
+      injector.defineClass(
+          bridgeName, BridgeGenerator.generateBridge(bridgeName, id, getAdviceMethods()), target);
+    }
+  }
+
+  private List<AdviceMethod> getAdviceMethods() throws IOException {
+    List<AdviceMethod> methods = adviceMethods;
+    if (methods == null) {
+      methods = new ArrayList<>();
+      for (byte[] classFile : injector.readPackage(hook.packageName(), "Advice").values()) {
+        methods.addAll(AdviceMethod.readAll(classFile));
+      }
+      adviceMethods = methods;
+    }
+    return methods;
+  }
+}

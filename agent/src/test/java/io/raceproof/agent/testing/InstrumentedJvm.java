@@ -1,0 +1,131 @@
+package io.raceproof.agent.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.event.Event;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import org.awaitility.core.ConditionTimeoutException;
+
+/**
+ * A child JVM that runs a test application under the shaded agent, with a collector of its own. The
+ * application must be outside {@code io.raceproof}, which the agent never instruments. The system
+ * property {@code test.java.home} selects another JDK.
+ */
+public final class InstrumentedJvm implements AutoCloseable {
+  public static final Path AGENT_TARGET =
+      Path.of(System.getProperty("raceproof.root"), "agent", "target");
+  private static final Duration TIMEOUT =
+      Duration.ofSeconds(Long.getLong("test.timeout.seconds", 120));
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final EventCollector collector = new EventCollector();
+  private final Queue<String> outputLines = new ConcurrentLinkedQueue<>();
+  private final Process process;
+
+  /** Starts {@code java} with the agent's options, followed by {@code javaArguments}. */
+  public InstrumentedJvm(List<String> javaArguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("test.java.home", System.getProperty("java.home")) + "/bin/java",
+                "-Xmx256m",
+                "-Xverify:all",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Duser.home=" + AGENT_TARGET,
+                "-javaagent:" + AGENT_TARGET.resolve("raceproof-agent.jar"),
+                "-Draceproof.service=test",
+                "-Draceproof.collectors=" + collector.getAddress()));
+    command.addAll(javaArguments);
+    process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    EventCollector.startDaemon(this::readOutput);
+  }
+
+  /** Runs {@code mainClass} on the test class path. */
+  public static InstrumentedJvm start(Class<?> mainClass, String... arguments) throws IOException {
+    List<String> javaArguments =
+        new ArrayList<>(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    javaArguments.addAll(List.of(arguments));
+    return new InstrumentedJvm(javaArguments);
+  }
+
+  public List<Event> getEvents() {
+    return collector.getEvents();
+  }
+
+  public List<BatchHeader> getBatchHeaders() {
+    return collector.getHeaders();
+  }
+
+  public List<UnwatchedOperation> getUnwatched() {
+    return getBatchHeaders().stream().flatMap(header -> header.unwatched().stream()).toList();
+  }
+
+  public String getOutput() {
+    return String.join("\n", outputLines);
+  }
+
+  /** Returns the rest of the first output line that starts with {@code prefix}. */
+  public String waitForLine(String prefix) {
+    waitUntil(
+        "a line that starts with " + prefix,
+        () -> findLine(prefix).isPresent() || !process.isAlive());
+    return findLine(prefix)
+        .orElseThrow(() -> new AssertionError(getOutput()))
+        .substring(prefix.length());
+  }
+
+  /** Returns all events, once they satisfy {@code condition}. */
+  public List<Event> waitForEvents(Predicate<List<Event>> condition) {
+    waitUntil("the expected events", () -> condition.test(getEvents()));
+    return getEvents();
+  }
+
+  /** Returns all events, once the application has exited with status 0. */
+  public List<Event> waitForExit() {
+    waitUntil("the application's exit", () -> !process.isAlive());
+    assertThat(process.exitValue()).as(this::getOutput).isZero();
+    return getEvents();
+  }
+
+  @Override
+  public void close() throws IOException {
+    process.destroyForcibly().onExit().join();
+    collector.close();
+  }
+
+  private Optional<String> findLine(String prefix) {
+    return outputLines.stream().filter(line -> line.startsWith(prefix)).findFirst();
+  }
+
+  private void waitUntil(String description, Callable<Boolean> condition) {
+    try {
+      await().atMost(TIMEOUT).pollInterval(POLL_INTERVAL).until(condition);
+    } catch (ConditionTimeoutException timeout) {
+      throw new AssertionError(
+          "timed out waiting for " + description + "; output:\n" + getOutput(), timeout);
+    }
+  }
+
+  private void readOutput() {
+    try (BufferedReader reader = process.inputReader()) {
+      reader.lines().forEach(outputLines::add);
+    } catch (IOException | UncheckedIOException expected) {
+      // The process was killed.
+    }
+  }
+}
