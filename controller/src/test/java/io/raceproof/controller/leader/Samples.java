@@ -93,7 +93,7 @@ final class Samples {
                                         ValueSummary.ofNumber(1))),
                                 List.of()))))
             .toList();
-    return new Candidate(witness, traces, List.of(missing));
+    return new Candidate(witness, traces, List.of(missing), List.of());
   }
 
   static Verdict createConfirmed(Evidence evidence, String key, String... rootCauses) {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 
@@ -58,6 +59,21 @@ public record AccessRecord(
 
   public long patternId() {
     return site.patternId();
+  }
+
+  public EventId getEventId() {
+    return new EventId(position.traceId(), position.label().path());
+  }
+
+  /** Whether this access and {@code other}, which is to the same key, have a field in common. */
+  public boolean overlapsField(AccessRecord other) {
+    return fieldHash == 0 || other.fieldHash == 0 || fieldHash == other.fieldHash;
+  }
+
+  /** Whether both accesses belong to one trace and their labels order this one first. */
+  public boolean precedesInTrace(AccessRecord other) {
+    return position.traceId() == other.position.traceId()
+        && position.label().precedes(other.position.label());
   }
 
   /** Writes the self-contained form that collectors exchange. */

@@ -6,20 +6,25 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.witness.Signature;
 
 /**
  * What the accesses from one place in the code have in common.
  *
  * @param siteId the site id as a {@link Signature} uses it
+ * @param derivedValues whether value summaries describe a query's result instead of the resource,
+ *     so that two of them may differ with no write between
  */
-public record AccessSite(long siteId, long patternId, int lockDigest, boolean detached) {
+public record AccessSite(
+    long siteId, long patternId, int lockDigest, boolean detached, boolean derivedValues) {
   public static AccessSite of(Event event, Access access) {
     return new AccessSite(
         Hashing.combineHashes(event.site().id(), event.task().rootEndpointId()),
         KeyPattern.hashPattern(access.resource().key()),
         event.task().lockDigest(),
-        event.task().detached());
+        event.task().detached(),
+        event.operation().protocol() == Protocol.SQL);
   }
 
   static AccessSite readFrom(ByteReader reader) {
@@ -27,6 +32,7 @@ public record AccessSite(long siteId, long patternId, int lockDigest, boolean de
         reader.readLong(),
         reader.readLong(),
         (int) reader.readSignedVarLong(),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
@@ -35,5 +41,6 @@ public record AccessSite(long siteId, long patternId, int lockDigest, boolean de
     writer.writeLong(patternId);
     writer.writeSignedVarLong(lockDigest);
     writer.writeBoolean(detached);
+    writer.writeBoolean(derivedValues);
   }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.cluster;
 
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Signature;
 import java.util.Set;
 
 /**
@@ -31,7 +32,8 @@ public record WindowDefect(
   public boolean affectsResource(long patternId, long keyHash) {
     return switch (scope) {
       case ALL -> true;
-      case PATTERNS -> ids.contains(patternId);
+      case PATTERNS ->
+          patternId == Signature.ANY_PATTERN ? !ids.isEmpty() : ids.contains(patternId);
       case KEYS -> ids.contains(keyHash);
     };
   }

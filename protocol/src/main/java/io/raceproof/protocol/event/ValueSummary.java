@@ -22,7 +22,10 @@ public record ValueSummary(Kind kind, int digest, long number) {
     return new ValueSummary(Kind.NUMBER, 0, number);
   }
 
-  /** Summarizes a decimal integer of up to 18 digits as a number, and anything else by its hash. */
+  /**
+   * Summarizes a decimal integer of up to 18 digits as a number, and anything else by its hash and
+   * {@link NumericFeature}.
+   */
   public static ValueSummary of(Bytes value) {
     byte[] bytes = value.unwrap();
     int signLength = bytes.length > 1 && bytes[0] == '-' ? 1 : 0;
@@ -36,9 +39,23 @@ public record ValueSummary(Kind kind, int digest, long number) {
       numeric = bytes[index] >= '0' && bytes[index] <= '9';
       number = number * 10 + bytes[index] - '0';
     }
-    return numeric
-        ? ofNumber(signLength == 0 ? number : -number)
-        : new ValueSummary(Kind.OPAQUE, (int) Hashing.hashBytes(bytes), 0);
+    if (numeric) {
+      return ofNumber(signLength == 0 ? number : -number);
+    }
+    int digest = (int) Hashing.hashBytes(bytes);
+    long feature = NumericFeature.findFeature(bytes);
+    return feature == NumericFeature.NONE
+        ? new ValueSummary(Kind.OPAQUE, digest, 0)
+        : new ValueSummary(Kind.DOCUMENT, digest, feature);
+  }
+
+  public boolean hasNumber() {
+    return kind == Kind.NUMBER || kind == Kind.DOCUMENT;
+  }
+
+  /** Whether both values are known and equal. */
+  public boolean isKnownEqual(ValueSummary other) {
+    return kind != Kind.UNKNOWN && equals(other);
   }
 
   public static ValueSummary readFrom(ByteReader reader) {

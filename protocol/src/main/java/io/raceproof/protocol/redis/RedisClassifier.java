@@ -154,15 +154,9 @@ public final class RedisClassifier {
     return read ? AccessType.READ : null;
   }
 
-  private static ValueSummary summarizeValue(Bytes value) {
-    return value.toUtf8().matches("-?[0-9]{1,18}")
-        ? ValueSummary.ofNumber(Resp.parseLong(value))
-        : new ValueSummary(ValueSummary.Kind.OPAQUE, (int) Hashing.hashBytes(value.unwrap()), 0);
-  }
-
   private static ValueSummary summarizeCell(Cell cell) {
     return switch (cell.state()) {
-      case KNOWN -> summarizeValue(cell.value());
+      case KNOWN -> ValueSummary.of(cell.value());
       case ABSENT -> ValueSummary.ABSENT;
       case PRESENT, UNKNOWN -> ValueSummary.UNKNOWN;
     };

@@ -8,6 +8,9 @@ import io.raceproof.protocol.event.TaskState;
  * Site#id()} with {@link TaskState#rootEndpointId()}, and the smaller comes first.
  */
 public record Signature(long patternId, long firstSiteId, long secondSiteId) {
+  /** The pattern id of sites whose keys have too many patterns to tell apart. */
+  public static final long ANY_PATTERN = 0;
+
   public static Signature of(long patternId, long siteId, long otherSiteId) {
     return new Signature(patternId, Math.min(siteId, otherSiteId), Math.max(siteId, otherSiteId));
   }

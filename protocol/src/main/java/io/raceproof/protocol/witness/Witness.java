@@ -7,10 +7,13 @@ import java.util.List;
  * One occurrence of a signature.
  *
  * @param classId hash of each request's site sequence on the key, the locks held and the value kind
- * @param first the earlier of the conflicting accesses
+ * @param first the earlier of the conflicting accesses. A read that its own request follows with a
+ *     write of the resource is represented by that write
  * @param relatedTraceIds other traces on this key: intervening writers, and examples of other paths
  *     whose replies a replay may borrow
  * @param startMicros the start of the earliest access of either request to the key
+ * @param missingEvidence what the values on the key show to be missing; such a witness is
+ *     incomplete
  */
 public record Witness(
     Signature signature,
@@ -21,4 +24,28 @@ public record Witness(
     EventId second,
     List<Long> relatedTraceIds,
     long startMicros,
-    long endMicros) {}
+    long endMicros,
+    List<MissingEvidence> missingEvidence) {
+  public Witness(
+      Signature signature,
+      long classId,
+      Anomaly anomaly,
+      long keyHash,
+      EventId first,
+      EventId second,
+      List<Long> relatedTraceIds,
+      long startMicros,
+      long endMicros) {
+    this(
+        signature,
+        classId,
+        anomaly,
+        keyHash,
+        first,
+        second,
+        relatedTraceIds,
+        startMicros,
+        endMicros,
+        List.of());
+  }
+}

@@ -1,0 +1,90 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.Anomaly;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what production showed at a conflict. The result ranks witnesses and proves nothing. */
+final class Anomalies {
+  /** The assumed bound on the clock error between two emitters. */
+  static final long MAX_CLOCK_ERROR_MICROS = 2_000;
+
+  private Anomalies() {}
+
+  static Anomaly findAnomaly(Conflict conflict) {
+    Participant earlier = conflict.earlier();
+    Participant later = conflict.later();
+    if (!later.isWrite()) {
+      return Anomaly.NONE;
+    }
+    if (!earlier.isWrite()) {
+      return isFieldSkew(earlier, later) ? Anomaly.SHARED_CHECK : Anomaly.NONE;
+    }
+    boolean replacing =
+        later.access().type() == AccessType.WRITE || later.access().type() == AccessType.DELETE;
+    AccessRecord basis = later.basis();
+    if (basis != null && basis.overlapsField(earlier.access())) {
+      if (hasMissedWrite(basis, earlier.access(), earlier.basis())) {
+        return replacing ? Anomaly.OVERWRITTEN_READ : Anomaly.SHARED_CHECK;
+      }
+    }
+    return replacing
+            && isIssuedBefore(later.getPosition(), earlier.getPosition())
+            && !hasEqualResults(conflict)
+        ? Anomaly.REVERSED_WRITES
+        : Anomaly.NONE;
+  }
+
+  static boolean hasEqualResults(Conflict conflict) {
+    return conflict.earlier().access().after().isKnownEqual(conflict.later().access().after());
+  }
+
+  /** Whether each side read the key before the other wrote a different field of it. */
+  private static boolean isFieldSkew(Participant reader, Participant writer) {
+    AccessRecord basis = writer.basis();
+    if (basis == null) {
+      return false;
+    }
+    for (AccessRecord write : reader.laterWrites()) {
+      if (basis.overlapsField(write) && hasMissedWrite(basis, write, reader.access())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether the store ran {@code read} before {@code write}. Values decide where they can, because
+   * the commands may have overlapped and clocks are inexact.
+   */
+  static boolean hasMissedWrite(
+      AccessRecord read, AccessRecord write, @Nullable AccessRecord writerBasis) {
+    if (read.position().endMicros() < write.position().startMicros()) {
+      return true;
+    }
+    if (read.type().isWrite()
+        || (read.fieldHash() == write.fieldHash() && read.before().isKnownEqual(write.after()))) {
+      return false;
+    }
+    boolean overlapping = read.position().startMicros() <= write.position().endMicros();
+    // An absent value after the write may be an expiry.
+    return writerBasis != null
+        && writerBasis.fieldHash() == read.fieldHash()
+        && read.before().isKnownEqual(writerBasis.before())
+        && (overlapping
+            || (read.before().kind() != ValueSummary.Kind.ABSENT
+                && write.after().kind() == read.before().kind()
+                && write.fieldHash() == read.fieldHash()
+                && read.position().startMicros() - write.position().endMicros()
+                    <= MAX_CLOCK_ERROR_MICROS));
+  }
+
+  private static boolean isIssuedBefore(Position position, Position other) {
+    return position.traceId() == other.traceId()
+        ? position.label().path().compareTo(other.label().path()) < 0
+        : position.traceStartMicros() < other.traceStartMicros();
+  }
+}

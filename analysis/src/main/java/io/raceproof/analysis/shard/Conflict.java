@@ -1,0 +1,46 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Two accesses to one resource, at least one of them a write, in the order of their end times. */
+record Conflict(Participant earlier, Participant later, Relation relation) {
+  /** Why the accesses could have run in the other order. */
+  enum Relation {
+    /** Their labels are concurrent. */
+    SAME_TRACE,
+    /** The later access's trace had started when the earlier access ended. */
+    OVERLAPPING,
+    /** No caller waited for one of them, so its timing is arbitrary. */
+    DETACHED,
+    /** Only their senders ordered them. They are consecutive writes. */
+    SEQUENTIAL
+  }
+
+  long getEndMicros() {
+    return later.getPosition().endMicros();
+  }
+
+  long getStartMicros() {
+    return Math.min(
+        earlier.first().position().startMicros(), later.first().position().startMicros());
+  }
+
+  /**
+   * Returns the earlier of the reads on which the two sides act. A replay starts from its value.
+   */
+  @Nullable AccessRecord findSeedRead() {
+    AccessRecord earlierRead = findRead(earlier);
+    AccessRecord laterRead = findRead(later);
+    if (earlierRead == null || laterRead == null) {
+      return earlierRead == null ? laterRead : earlierRead;
+    }
+    return earlierRead.position().endMicros() <= laterRead.position().endMicros()
+        ? earlierRead
+        : laterRead;
+  }
+
+  private static @Nullable AccessRecord findRead(Participant participant) {
+    return participant.isWrite() ? participant.basis() : participant.access();
+  }
+}

@@ -1,0 +1,194 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.List;
+
+/**
+ * Reduces the accesses to a set of keys to a few witnesses per signature and class, in time linear
+ * in the accesses. It uses no clock: its output is a function of its calls. Not thread-safe.
+ *
+ * <p>An access passes three stages. It waits in the {@link ReorderBuffer} for the watermark. It is
+ * then appended to the {@link AccessLog} and linked to the other accesses of its trace to its key.
+ * {@link #LOOKAHEAD_MICROS} later, when it is known what its request did next, it is paired.
+ */
+public final class ResourceShard {
+  /** How far pairing lags the watermark. */
+  public static final long LOOKAHEAD_MICROS = 1_000_000;
+
+  /** A log entry and its share of the hash tables, if every access has a key of its own. */
+  private static final int BYTES_PER_ACCESS = 208;
+
+  private static final long MIN_CAPACITY = 4L * AccessLog.CHUNK_ENTRY_COUNT;
+  private static final long MAX_CAPACITY = 1L << 30;
+
+  private final long horizonMicros;
+  private final long capacity;
+  private final ReorderBuffer pending = new ReorderBuffer();
+  private final AccessLog log = new AccessLog();
+  private final ListHeads heads = new ListHeads(log);
+  private final SiteProfiles profiles = new SiteProfiles();
+  private final HotKeyCounter hotKeys = new HotKeyCounter();
+  private final ConflictFinder finder;
+  private final BoundaryTracker boundaries;
+  private final WitnessSelector selector;
+  private final WitnessPublisher publisher;
+  private long nextPairedIndex;
+  private long watermarkMicros;
+  private long evictedThroughMicros;
+
+  /**
+   * Creates an empty shard.
+   *
+   * @param horizonMicros how long an access remains a partner for later ones
+   * @param memoryBytes the heap budget, past which the oldest accesses are evicted before the
+   *     horizon
+   */
+  public ResourceShard(long horizonMicros, long memoryBytes, WitnessListener listener) {
+    if (horizonMicros <= 0 || memoryBytes <= 0) {
+      throw new IllegalArgumentException(
+          "horizonMicros "
+              + horizonMicros
+              + " and memoryBytes "
+              + memoryBytes
+              + " must be positive");
+    }
+    this.horizonMicros = horizonMicros;
+    capacity = Math.min(MAX_CAPACITY, Math.max(MIN_CAPACITY, memoryBytes / BYTES_PER_ACCESS));
+    publisher = new WitnessPublisher(log, profiles, horizonMicros, listener);
+    selector = new WitnessSelector(profiles, publisher);
+    boundaries =
+        new BoundaryTracker(
+            profiles,
+            (conflict, anomaly, kind) -> selector.addConflict(conflict, anomaly, kind, 0));
+    finder = new ConflictFinder(log, horizonMicros, this::classifyConflict);
+  }
+
+  /**
+   * Adds an access, in any order but only once. One that arrives behind the watermark is paired
+   * with the accesses that pruning has kept.
+   */
+  public void addAccess(AccessRecord access) {
+    pending.addAccess(access);
+    while (pending.getSize() > capacity / 2) {
+      pending.drainOldestBucket(this::appendAccess);
+    }
+  }
+
+  /**
+   * Analyzes the accesses that ended before {@code micros} and publishes the witnesses that are
+   * due.
+   */
+  public void advanceTo(long micros) {
+    watermarkMicros = Math.max(watermarkMicros, micros);
+    pending.drainBefore(watermarkMicros, this::appendAccess);
+    long pairedMicros = watermarkMicros - LOOKAHEAD_MICROS;
+    pairAccessesThrough(pairedMicros);
+    boundaries.advanceTo(pairedMicros);
+    selector.advanceTo(pairedMicros);
+    publisher.advanceTo(pairedMicros);
+    hotKeys.advanceTo(watermarkMicros);
+    while (log.getSize() >= AccessLog.CHUNK_ENTRY_COUNT
+        && log.getFirstChunkEndMicros() < pairedMicros - horizonMicros) {
+      removeFirstChunk();
+    }
+  }
+
+  public List<PatternUsage> listPatternUsages() {
+    return profiles.listPatternUsages();
+  }
+
+  /** Returns the most accessed keys of the last few seconds, in descending rate. */
+  public List<HotKey> listHotKeys() {
+    return hotKeys.listHotKeys();
+  }
+
+  /**
+   * Returns the end time of the latest access that the memory budget evicted before the horizon, or
+   * 0.
+   */
+  public long getEvictedThroughMicros() {
+    return evictedThroughMicros;
+  }
+
+  private void appendAccess(AccessRecord access) {
+    long index = log.appendAccess(access, profiles.registerAccess(access));
+    appendToList(
+        Hashing.combineHashes(access.keyHash(), access.position().traceId()),
+        index,
+        AccessLog.Link.PREVIOUS_IN_TRACE,
+        AccessLog.Link.NEXT_IN_TRACE);
+    if (access.type().isWrite()) {
+      appendToList(
+          Hashing.mixBits(access.keyHash()),
+          index,
+          AccessLog.Link.PREVIOUS_WRITE,
+          AccessLog.Link.NEXT_WRITE);
+    }
+    hotKeys.countAccess(access);
+    if (log.getSize() + pending.getSize() > capacity
+        && log.getSize() > AccessLog.CHUNK_ENTRY_COUNT) {
+      if (log.getFirstChunkEndMicros()
+          >= access.position().endMicros() - LOOKAHEAD_MICROS - horizonMicros) {
+        evictedThroughMicros = Math.max(evictedThroughMicros, log.getFirstChunkEndMicros());
+      }
+      removeFirstChunk();
+    }
+  }
+
+  private void appendToList(
+      long listId, long index, AccessLog.Link backward, AccessLog.Link forward) {
+    long previousIndex = heads.replaceHead(listId, index);
+    if (previousIndex != AccessLog.NONE) {
+      log.setLink(index, backward, previousIndex);
+      log.setLink(previousIndex, forward, index);
+    }
+  }
+
+  /** Pairs first whatever could still need the chunk. */
+  private void removeFirstChunk() {
+    pairAccessesThrough(log.getEndMicros(log.getNextIndex() - 1) - LOOKAHEAD_MICROS);
+    while (nextPairedIndex < log.getFirstIndex() + AccessLog.CHUNK_ENTRY_COUNT) {
+      pairNextAccess();
+    }
+    log.removeFirstChunk();
+  }
+
+  private void pairAccessesThrough(long micros) {
+    while (nextPairedIndex < log.getNextIndex() && log.getEndMicros(nextPairedIndex) <= micros) {
+      pairNextAccess();
+    }
+  }
+
+  private void pairNextAccess() {
+    Participant participant = Participant.load(log, nextPairedIndex++);
+    if (participant.basis() == null) {
+      profiles
+          .getProfile(participant.first())
+          .recordPath(participant.sequenceId(), participant.getPosition());
+    }
+    boundaries.observeAccess(participant);
+    finder.findConflicts(participant);
+  }
+
+  private void classifyConflict(Conflict conflict) {
+    Anomaly anomaly = Anomalies.findAnomaly(conflict);
+    boolean concurrent =
+        conflict.relation() == Conflict.Relation.OVERLAPPING
+            || conflict.relation() == Conflict.Relation.SAME_TRACE;
+    if (anomaly == Anomaly.NONE
+        && !concurrent
+        && profiles
+            .getProfile(conflict.later().access())
+            .getTransitions()
+            .recordTransition(conflict)) {
+      anomaly = Anomaly.REVERSED_WRITES;
+    }
+    if (anomaly != Anomaly.NONE || conflict.relation() != Conflict.Relation.SEQUENTIAL) {
+      selector.addConflict(conflict, anomaly, ValueKind.of(conflict), 1);
+      boundaries.addConflict(conflict, anomaly);
+    }
+  }
+}

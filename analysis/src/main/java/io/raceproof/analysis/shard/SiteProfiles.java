@@ -1,0 +1,91 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.PatternUsage;
+import io.raceproof.protocol.witness.Signature;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The profiles of the sites and the usage of the key patterns that a shard has seen. Not
+ * thread-safe.
+ */
+final class SiteProfiles {
+  private static final int MAX_SITE_COUNT = 1 << 16;
+  private static final int MAX_PATTERN_COUNT = 1 << 14;
+
+  /** Sites with unbounded patterns may fill the usage table only up to this size. */
+  private static final int MAX_UNBOUNDED_PATTERN_COUNT = 1 << 10;
+
+  private final Map<Long, PatternUsage> usages = new HashMap<>();
+  // Two generations: the sites of old builds expire when the current one fills.
+  private Map<Long, SiteProfile> profiles = new HashMap<>();
+  private Map<Long, SiteProfile> previousProfiles = new HashMap<>();
+
+  SiteProfile getProfile(AccessRecord access) {
+    Long siteId = access.site().siteId();
+    SiteProfile profile = profiles.get(siteId);
+    if (profile == null) {
+      profile = Objects.requireNonNullElseGet(previousProfiles.remove(siteId), SiteProfile::new);
+      if (profiles.size() == MAX_SITE_COUNT) {
+        previousProfiles = profiles;
+        profiles = new HashMap<>();
+      }
+      profiles.put(siteId, profile);
+    }
+    return profile;
+  }
+
+  /** Records the usage of the access's pattern, and returns a shared instance of its site. */
+  AccessSite registerAccess(AccessRecord access) {
+    SiteProfile profile = getProfile(access);
+    AccessSite site = profile.internSite(access.site());
+    PatternUsage usage = describeUsage(access);
+    PatternUsage known = usages.get(site.patternId());
+    if (known != null) {
+      PatternUsage merged = known.merge(usage);
+      if (!merged.equals(known)) {
+        usages.put(site.patternId(), merged);
+      }
+    } else if (usages.size()
+        < (profile.hasUnboundedPatterns() ? MAX_UNBOUNDED_PATTERN_COUNT : MAX_PATTERN_COUNT)) {
+      usages.put(site.patternId(), usage);
+    }
+    return site;
+  }
+
+  Signature getSignature(Conflict conflict) {
+    AccessRecord earlier = conflict.earlier().access();
+    AccessRecord later = conflict.later().access();
+    boolean unbounded =
+        getProfile(earlier).hasUnboundedPatterns() && getProfile(later).hasUnboundedPatterns();
+    return Signature.of(
+        unbounded ? Signature.ANY_PATTERN : later.patternId(),
+        earlier.site().siteId(),
+        later.site().siteId());
+  }
+
+  List<PatternUsage> listPatternUsages() {
+    return List.copyOf(usages.values());
+  }
+
+  private static PatternUsage describeUsage(AccessRecord access) {
+    AccessType type = access.type();
+    boolean read = type == AccessType.READ;
+    boolean byOne =
+        access.after().hasNumber()
+            && access.before().kind() != ValueSummary.Kind.UNKNOWN
+            && access.after().number() - access.before().number() == 1;
+    return new PatternUsage(
+        access.patternId(),
+        read,
+        type == AccessType.UPDATE || (read && access.site().detached()),
+        type == AccessType.WRITE
+            || (type == AccessType.INCREMENT && !byOne && !access.indeterminate()));
+  }
+}

@@ -1,0 +1,124 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts conflicts into classes and keeps the best one of each until it is due. A new class is due
+ * at once, and a recurring one once per second. Not thread-safe.
+ */
+final class WitnessSelector {
+  /**
+   * Per signature, for conflicts with an anomaly and again for those without. Further classes are
+   * merged.
+   */
+  static final int MAX_CLASS_COUNT = 48;
+
+  private static final long INTERVAL_MICROS = 1_000_000;
+  private static final long IDLE_MICROS = 60_000_000;
+
+  private record ClassKey(Signature signature, long classId, Anomaly anomaly) {
+    Quota getQuota() {
+      return new Quota(signature, anomaly != Anomaly.NONE);
+    }
+  }
+
+  private record Quota(Signature signature, boolean anomalous) {}
+
+  private static final class ClassState {
+    @Nullable Conflict best;
+    long bestCost;
+    long occurrenceCount;
+    long dueMicros = Long.MIN_VALUE;
+  }
+
+  private final SiteProfiles profiles;
+  private final WitnessPublisher publisher;
+  private final Map<ClassKey, ClassState> classes = new LinkedHashMap<>();
+  private final Map<Quota, Integer> classCounts = new HashMap<>();
+
+  WitnessSelector(SiteProfiles profiles, WitnessPublisher publisher) {
+    this.profiles = profiles;
+    this.publisher = publisher;
+  }
+
+  void addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
+    ClassKey key =
+        new ClassKey(profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
+    ClassState state = classes.get(key);
+    if (state == null) {
+      boolean full = classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT;
+      state =
+          classes.computeIfAbsent(
+              full ? new ClassKey(key.signature, kind.name().hashCode(), anomaly) : key,
+              this::createState);
+    }
+    state.occurrenceCount += occurrenceCount;
+    long cost = estimateCost(conflict);
+    if (state.best == null || cost <= state.bestCost) {
+      state.best = conflict;
+      state.bestCost = cost;
+    }
+  }
+
+  void advanceTo(long micros) {
+    for (Iterator<Map.Entry<ClassKey, ClassState>> iterator = classes.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<ClassKey, ClassState> entry = iterator.next();
+      ClassKey key = entry.getKey();
+      ClassState state = entry.getValue();
+      if (state.best != null && micros >= state.dueMicros) {
+        publisher.publishWitness(
+            new WitnessPublisher.Selection(
+                key.signature, key.classId, key.anomaly, state.best, state.occurrenceCount));
+        state.best = null;
+        state.occurrenceCount = 0;
+        state.dueMicros = micros + INTERVAL_MICROS;
+      } else if (state.best == null && micros - state.dueMicros > IDLE_MICROS) {
+        iterator.remove();
+        classCounts.computeIfPresent(
+            key.getQuota(), (quota, count) -> count == 1 ? null : count - 1);
+      }
+    }
+  }
+
+  private ClassState createState(ClassKey key) {
+    classCounts.merge(key.getQuota(), 1, Integer::sum);
+    return new ClassState();
+  }
+
+  /** Enum names are hashed, because their identity hashes differ between collectors. */
+  static long computeClassId(Conflict conflict, ValueKind kind) {
+    long hash =
+        Hashing.combineHashes(conflict.earlier().getVariantId(), conflict.later().getVariantId());
+    hash = Hashing.combineHashes(hash, conflict.relation().name().hashCode());
+    boolean redundant =
+        conflict.earlier().isWrite()
+            && conflict.later().isWrite()
+            && Anomalies.hasEqualResults(conflict);
+    return Hashing.combineHashes(hash, kind.name().hashCode() * 2L + (redundant ? 1 : 0));
+  }
+
+  /**
+   * Ranks the conflicts of one class. A short one has the fewest intervening writers and windows.
+   * One whose later trace started during the earlier access may have been caused by it, and one
+   * with an unanswered command cannot be compared with its replay.
+   */
+  private static long estimateCost(Conflict conflict) {
+    long cost = conflict.getEndMicros() - conflict.getStartMicros();
+    if (conflict.later().getPosition().traceStartMicros()
+        >= conflict.earlier().getPosition().startMicros() - Anomalies.MAX_CLOCK_ERROR_MICROS) {
+      cost += IDLE_MICROS;
+    }
+    if (conflict.earlier().access().indeterminate() || conflict.later().access().indeterminate()) {
+      cost += 2 * IDLE_MICROS;
+    }
+    return cost;
+  }
+}

@@ -1,0 +1,139 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The recorded writes to a conflict's key that are nearest to the conflict in the log. */
+final class WriteHistory {
+  /** The limit in each direction. */
+  private static final int MAX_WRITE_COUNT = 256;
+
+  private static final int MAX_WRITER_COUNT = 2;
+
+  private final Conflict conflict;
+  private final List<AccessRecord> writes = new ArrayList<>();
+  private boolean truncated;
+
+  WriteHistory(AccessLog log, Conflict conflict) {
+    this.conflict = conflict;
+    Participant writer = conflict.later().isWrite() ? conflict.later() : conflict.earlier();
+    writes.add(writer.access());
+    if (writer.index() < log.getFirstIndex()) {
+      truncated = true;
+    } else {
+      addWrites(log, writer.index(), AccessLog.Link.PREVIOUS_WRITE);
+      addWrites(log, writer.index(), AccessLog.Link.NEXT_WRITE);
+    }
+  }
+
+  /** Returns other traces that wrote during the conflict, or ran during it and wrote afterwards. */
+  List<Long> listConcurrentWriters() {
+    return streamOtherWrites()
+        .filter(write -> write.position().traceStartMicros() <= conflict.getEndMicros())
+        .map(AccessRecord::position)
+        .sorted(Comparator.comparingLong(Position::endMicros))
+        .map(Position::traceId)
+        .distinct()
+        .limit(MAX_WRITER_COUNT)
+        .toList();
+  }
+
+  /**
+   * Returns why the history does not explain what the two sides saw, or null if it does. A change
+   * to an absent value may be an expiry, and a truncated history may lack the write, so neither
+   * counts.
+   */
+  @Nullable MissingEvidence findMissingEvidence() {
+    if (truncated || conflict.later().access().site().derivedValues()) {
+      return null;
+    }
+    List<AccessRecord> observations = streamObservations().toList();
+    for (AccessRecord observation : observations) {
+      // A snapshot read may return a value that was seen before the latest write.
+      if (observations.stream().anyMatch(previous -> hasChanged(previous, observation))
+          && observations.stream()
+              .noneMatch(
+                  previous ->
+                      previous.position().endMicros() < observation.position().endMicros()
+                          && previous.before().equals(observation.before()))
+          && writes.stream()
+              .noneMatch(write -> !write.indeterminate() && mayExplain(write, observation))) {
+        if (writes.stream().noneMatch(write -> mayExplain(write, observation))) {
+          return createEvidence(
+              MissingEvidence.Cause.UNRECORDED_WRITE,
+              "the key changed between the accesses, and no recorded write produced its new value");
+        }
+        if (streamOtherWrites().anyMatch(write -> mayExplain(write, observation))) {
+          return createEvidence(
+              MissingEvidence.Cause.INDETERMINATE_WRITE,
+              "the key changed between the accesses, after a write that received no reply");
+        }
+      }
+    }
+    return null;
+  }
+
+  private Stream<AccessRecord> streamObservations() {
+    return Stream.of(conflict.earlier(), conflict.later())
+        .flatMap(
+            side ->
+                Stream.concat(
+                    Stream.of(side.first(), side.access()), Stream.ofNullable(side.basis())));
+  }
+
+  private Stream<AccessRecord> streamOtherWrites() {
+    return writes.stream()
+        .filter(write -> write.position().endMicros() >= conflict.getStartMicros())
+        .filter(
+            write ->
+                write.position().traceId() != conflict.earlier().getPosition().traceId()
+                    && write.position().traceId() != conflict.later().getPosition().traceId())
+        .filter(write -> streamObservations().anyMatch(write::overlapsField));
+  }
+
+  private void addWrites(AccessLog log, long fromIndex, AccessLog.Link direction) {
+    long index = log.getLink(fromIndex, direction);
+    for (int count = 0; count < MAX_WRITE_COUNT && index != AccessLog.NONE; count++) {
+      writes.add(log.getAccess(index));
+      index = log.getLink(index, direction);
+    }
+    // Writes that are a second away from the conflict cannot have been in flight during it.
+    truncated |=
+        index != AccessLog.NONE
+            && log.getEndMicros(index) > conflict.getStartMicros() - ResourceShard.LOOKAHEAD_MICROS
+            && log.getEndMicros(index) < conflict.getEndMicros() + ResourceShard.LOOKAHEAD_MICROS;
+  }
+
+  private static boolean hasChanged(AccessRecord previous, AccessRecord next) {
+    ValueSummary from = previous.after();
+    ValueSummary to = next.before();
+    return previous.position().endMicros() < next.position().startMicros()
+        && previous.fieldHash() == next.fieldHash()
+        && !previous.indeterminate()
+        && from.kind() != ValueSummary.Kind.UNKNOWN
+        && to.kind() != ValueSummary.Kind.UNKNOWN
+        && to.kind() != ValueSummary.Kind.ABSENT
+        && !from.equals(to);
+  }
+
+  private static boolean mayExplain(AccessRecord write, AccessRecord observation) {
+    return write.overlapsField(observation)
+        && !write.equals(observation)
+        && write.position().startMicros()
+            <= observation.position().endMicros() + Anomalies.MAX_CLOCK_ERROR_MICROS
+        && (write.fieldHash() != observation.fieldHash()
+            || write.after().kind() == ValueSummary.Kind.UNKNOWN
+            || write.after().equals(observation.before()));
+  }
+
+  private static MissingEvidence createEvidence(MissingEvidence.Cause cause, String detail) {
+    return new MissingEvidence(cause, 0, -1, -1, detail);
+  }
+}
