@@ -1,14 +1,15 @@
 package io.raceproof.agent;
 
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.hook.Hooks;
 import io.raceproof.agent.record.RecordBackend;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.replay.ReplayBackend;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.agent.weave.Weaver;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -39,11 +40,19 @@ public final class AgentInstaller {
             AgentSettings.getInstanceId(),
             BuildDigest.computeDigest(System.getProperty("java.class.path", "")));
     List<Hook> hooks = new ArrayList<>(Hooks.ALL);
-    Redactor redactor =
-        Redactor.create(AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());
-    Backend backend = RecordBackend.start(origin);
-    AgentRuntime.initialize(backend, redactor);
-    Weaver.install(instrumentation, agentJar, hooks, backend);
+    String replayEnvironment = System.getenv(ReplayEnvironment.VARIABLE);
+    if (replayEnvironment == null) {
+      Redactor redactor =
+          Redactor.create(
+              AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());
+      AgentRuntime.initialize(RecordBackend.start(origin), redactor);
+    } else {
+      AgentRuntime.initialize(
+          new ReplayBackend(origin, ReplayEnvironment.parse(replayEnvironment), instrumentation),
+          Redactor.DISABLED);
+      hooks.add(0, ReplayBackend.HOOK);
+    }
+    Weaver.install(instrumentation, agentJar, hooks, AgentRuntime.getBackend());
   }
 
   /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */

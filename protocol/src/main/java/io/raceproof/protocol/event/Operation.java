@@ -22,4 +22,8 @@ public record Operation(
       Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
     this(protocol, target, request, response, completion, Bytes.EMPTY);
   }
+
+  public Operation withTarget(String replacement) {
+    return new Operation(protocol, replacement, request, response, completion, seedHints);
+  }
 }

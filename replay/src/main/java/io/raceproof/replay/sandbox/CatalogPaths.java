@@ -14,8 +14,17 @@ public final class CatalogPaths {
 
   /** Resolves each token of the command and environment against the working directory. */
   public static List<Path> listPaths(ServiceEntry entry) {
+    return resolveTokens(
+        entry, Stream.concat(entry.command().stream(), entry.env().values().stream()));
+  }
+
+  static List<Path> listCommandPaths(ServiceEntry entry) {
+    return resolveTokens(entry, entry.command().stream());
+  }
+
+  private static List<Path> resolveTokens(ServiceEntry entry, Stream<String> texts) {
     Path workingDirectory = Path.of(entry.workingDirectory());
-    return Stream.concat(entry.command().stream(), entry.env().values().stream())
+    return texts
         .flatMap(SEPARATOR::splitAsStream)
         .filter(token -> !token.isEmpty())
         .map(workingDirectory::resolve)

@@ -7,6 +7,7 @@ import io.raceproof.replay.host.JsonPipe;
 import io.raceproof.replay.isolation.Isolation;
 import io.raceproof.replay.sandbox.CatalogPaths;
 import io.raceproof.replay.sandbox.ProcessTrees;
+import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.replay.sandbox.TestbedSettings;
 import java.io.File;
 import java.io.IOException;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
  */
 final class HostProcess implements AutoCloseable {
   private static final Set<String> INHERITED_VARIABLES =
-      Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", "RACEPROOF_SANDBOX_LOG");
+      Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
 
   private final Map<String, ServiceEntry> catalog;
   private final Instant startTime = Instant.now();

@@ -127,7 +127,10 @@ public final class SandboxWorker implements AutoCloseable {
 
   private void runJob(ReplayJob job, Sandbox slot) throws InterruptedException {
     try {
-      Verdict verdict = slot.proveCandidate(job.candidate(), configuration.get());
+      Verdict verdict =
+          job.bundle() == null
+              ? slot.proveCandidate(job.candidate(), configuration.get())
+              : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
           queue.completeJob(workerId, job.jobId(), verdict);

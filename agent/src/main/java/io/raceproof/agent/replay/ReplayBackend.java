@@ -1,0 +1,141 @@
+package io.raceproof.agent.replay;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Backend;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.weave.Hook;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.gate.GateConnection;
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import java.io.IOException;
+import java.lang.instrument.Instrumentation;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replay mode: reports to a sandbox's host, which decides when each task continues. Thread-safe.
+ */
+public final class ReplayBackend implements Backend {
+  /** The instrumentation that only replay mode installs. */
+  public static final Hook HOOK =
+      Hook.forBootstrap(
+          "replay",
+          ReplayBackend.class.getPackageName(),
+          "java.net.InetAddress",
+          "java.util.concurrent.",
+          "java.util.Timer",
+          "jdk.internal.net.http.",
+          "sun.nio.ch.N",
+          "sun.security.ssl.");
+
+  private final HybridClock clock = HybridClock.createSystemClock();
+  private final Origin origin;
+  private final HostClient host;
+  private final SandboxNetwork network;
+  private final VirtualTime time;
+  private final DelayedTasks delayedTasks;
+
+  /** Connects to the host that {@code environment} names. */
+  public ReplayBackend(
+      Origin origin, ReplayEnvironment environment, Instrumentation instrumentation)
+      throws IOException {
+    this.origin = origin;
+    JdkInternals.openPackages(instrumentation);
+    host = new HostClient(environment.gatePort());
+    network = new SandboxNetwork(host, environment);
+    time = new VirtualTime(host);
+    delayedTasks = new DelayedTasks(host);
+    host.sendMessage(
+        new AgentMessage.Hello(
+            environment.processKey(),
+            origin.buildDigest(),
+            System.getProperty("java.class.path", "")));
+    TimedWaitRewriter.install(instrumentation);
+  }
+
+  static ReplayBackend getInstalled() {
+    return (ReplayBackend) AgentRuntime.getBackend();
+  }
+
+  SandboxNetwork getNetwork() {
+    return network;
+  }
+
+  VirtualTime getTime() {
+    return time;
+  }
+
+  DelayedTasks getDelayedTasks() {
+    return delayedTasks;
+  }
+
+  @Override
+  public Origin getOrigin() {
+    return origin;
+  }
+
+  @Override
+  public HybridClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public boolean isReplay() {
+    return true;
+  }
+
+  @Override
+  public void emit(Event event) {
+    host.sendMessage(new AgentMessage.EventCompleted(event));
+  }
+
+  @Override
+  public void countUnwatched(String library, String description) {
+    // Production's agents report the gaps in coverage.
+  }
+
+  @Override
+  public CompletableFuture<Void> gateCommand(Event pending) {
+    return enterGate(false, pending);
+  }
+
+  @Override
+  public CompletableFuture<Void> gatePoll(Event pending) {
+    return enterGate(true, pending);
+  }
+
+  @Override
+  public void announceCall(Event pending) {
+    host.sendMessage(new AgentMessage.CallStarted(pending));
+  }
+
+  @Override
+  public long admitRootEntry(Event pending) {
+    return GateConnection.decodeNumber(
+        host.awaitReply(
+            new AgentMessage.GateReached(Thread.currentThread().getId(), false, pending)));
+  }
+
+  @Override
+  public long supplyValue(Task task, ConsumedValue.Source source, int callerHash, long realValue) {
+    TaskValueSource values = time.findValues(task);
+    return values == null ? realValue : values.supplyValue(source, callerHash);
+  }
+
+  @Override
+  public boolean sleepVirtually(long nanos) throws InterruptedException {
+    time.sleep(nanos);
+    return true;
+  }
+
+  private CompletableFuture<Void> enterGate(boolean poll, Event pending) {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    host.sendRequest(
+        new AgentMessage.GateReached(Thread.currentThread().getId(), poll, pending),
+        reply -> released.complete(null));
+    return released;
+  }
+}

@@ -1,0 +1,117 @@
+package io.raceproof.agent.replay;
+
+import io.raceproof.agent.context.JobRunnable;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.protocol.gate.AgentMessage.TimerKind;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RunnableScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the tasks of the JDK's scheduled executors to {@link DelayedTasks}. */
+final class SchedulerAdvice {
+  private static final String EXECUTOR = "java.util.concurrent.ScheduledThreadPoolExecutor";
+  private static final String EXECUTOR_TASK = EXECUTOR + "$ScheduledFutureTask";
+  private static final String FUTURE = "java.util.concurrent.CompletableFuture";
+
+  /** Since JDK 25, {@code CompletableFuture} delays its tasks in a fork-join pool. */
+  private static final String POOL_TASK =
+      "java.util.concurrent.DelayScheduler$ScheduledForkJoinTask";
+
+  private static final ThreadLocal<Submission> SUBMISSION =
+      ThreadLocal.withInitial(Submission::new);
+
+  /** What is known of the task that this thread is scheduling. */
+  private static final class Submission {
+    /** As requested: the task's own remaining delay depends on how fast this thread runs. */
+    long delayNanos;
+
+    TimerKind kind = TimerKind.DELAYED_JOB;
+  }
+
+  private SchedulerAdvice() {}
+
+  @Before(
+      type = FUTURE,
+      method = {"orTimeout(", "completeOnTimeout("})
+  static void beginTimeout() {
+    SUBMISSION.get().kind = TimerKind.TIMEOUT;
+  }
+
+  @After(
+      type = FUTURE,
+      method = {"orTimeout(", "completeOnTimeout("})
+  static void endTimeout() {
+    SUBMISSION.get().kind = TimerKind.DELAYED_JOB;
+  }
+
+  @Before(type = EXECUTOR, method = "triggerTime(J)")
+  static void saveExecutorDelay(@Argument(0) long delayNanos) {
+    SUBMISSION.get().delayNanos = delayNanos;
+  }
+
+  @After(type = POOL_TASK, method = "<init>(J")
+  static void savePoolDelay(@Argument(0) long delayNanos) {
+    SUBMISSION.get().delayNanos = delayNanos;
+  }
+
+  @After(type = EXECUTOR_TASK, method = "<init>(")
+  static void saveJobName(@This Object task, @Argument(1) Object body) {
+    if (body instanceof JobRunnable job) {
+      getDelayedTasks().setJobName(task, job.name());
+    }
+  }
+
+  @Before(type = EXECUTOR, method = "delayedExecute(", skipBody = true)
+  static @Nullable Object holdFirstRun(
+      @This ScheduledThreadPoolExecutor executor, @Argument(0) RunnableScheduledFuture<?> task) {
+    return holdRun(executor, task, SUBMISSION.get().delayNanos);
+  }
+
+  @Before(type = EXECUTOR, method = "reExecutePeriodic(", skipBody = true)
+  static @Nullable Object holdNextRun(
+      @This ScheduledThreadPoolExecutor executor, @Argument(0) RunnableScheduledFuture<?> task) {
+    return holdRun(executor, task, Math.max(1, task.getDelay(TimeUnit.NANOSECONDS)));
+  }
+
+  @Before(
+      type = "java.util.concurrent.ForkJoinPool",
+      method = "scheduleDelayedTask(",
+      skipBody = true,
+      optional = true)
+  static @Nullable Object holdPoolTask(@This ForkJoinPool pool, @Argument(0) ForkJoinTask<?> task) {
+    Submission submission = SUBMISSION.get();
+    return getDelayedTasks()
+            .holdTask(task, submission.kind, submission.delayNanos, () -> pool.execute(task))
+        ? task
+        : null;
+  }
+
+  @After(
+      type = {EXECUTOR_TASK, POOL_TASK},
+      method = "cancel(")
+  static void cancelTask(@This Object task) {
+    getDelayedTasks().cancelTask(task);
+  }
+
+  private static @Nullable Object holdRun(
+      ScheduledThreadPoolExecutor executor, RunnableScheduledFuture<?> task, long delayNanos) {
+    TimerKind kind = task.isPeriodic() ? TimerKind.PERIODIC_JOB : SUBMISSION.get().kind;
+    // A subclass may have wrapped the task, which hides its trigger time.
+    boolean held =
+        task.getClass().getName().equals(EXECUTOR_TASK)
+            && !executor.isShutdown()
+            && getDelayedTasks()
+                .holdTask(task, kind, delayNanos, () -> JdkInternals.runTaskNow(executor, task));
+    return held ? task : null;
+  }
+
+  private static DelayedTasks getDelayedTasks() {
+    return ReplayBackend.getInstalled().getDelayedTasks();
+  }
+}

@@ -1,0 +1,69 @@
+package io.raceproof.agent.replay;
+
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.ConsumedValue.Source;
+import io.raceproof.protocol.gate.TaskValues;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The clock and random values of one replayed task. Each caller gets its recorded values in order.
+ * After them, random values depend only on the seed, the caller and their index, and clocks run on
+ * from their last reading by the task's virtual waits. Thread-safe.
+ */
+final class TaskValueSource {
+  /** Each derived reading advances the clocks, so that a loop which polls one ends. */
+  private static final long TICK_NANOS = 1000;
+
+  private final long seed;
+  private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
+  private final Map<Caller, Long> derivedCounts = new HashMap<>();
+  private long epochNanos;
+  private long monotonicNanos;
+
+  private record Caller(Source source, int hash) {}
+
+  TaskValueSource(long seed, TaskValues values) {
+    this.seed = seed;
+    epochNanos = values.epochNanos();
+    monotonicNanos = values.monotonicNanos();
+    for (ConsumedValue value : values.recorded()) {
+      recordedValues
+          .computeIfAbsent(
+              new Caller(value.source(), value.callerHash()), caller -> new ArrayDeque<>())
+          .add(value.value());
+    }
+  }
+
+  synchronized long supplyValue(Source source, int callerHash) {
+    Caller caller = new Caller(source, callerHash);
+    Deque<Long> remaining = recordedValues.get(caller);
+    Long recorded = remaining == null ? null : remaining.poll();
+    return switch (source) {
+      case EPOCH_NANOS -> {
+        epochNanos = recorded == null ? epochNanos + TICK_NANOS : recorded;
+        yield epochNanos;
+      }
+      case MONOTONIC_NANOS -> {
+        monotonicNanos = recorded == null ? monotonicNanos + TICK_NANOS : recorded;
+        yield monotonicNanos;
+      }
+      case RANDOM_BITS, UUID_BITS -> recorded == null ? deriveRandomBits(caller) : recorded;
+    };
+  }
+
+  synchronized void advanceClocks(long nanos) {
+    epochNanos += nanos;
+    monotonicNanos += nanos;
+  }
+
+  private long deriveRandomBits(Caller caller) {
+    long callerSeed =
+        Hashing.combineHashes(Hashing.hashText(caller.source().name()), caller.hash());
+    return Hashing.combineHashes(
+        Hashing.combineHashes(seed, callerSeed), derivedCounts.merge(caller, 1L, Long::sum));
+  }
+}

@@ -1,0 +1,45 @@
+package io.raceproof.agent.replay;
+
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The clock and the timed parks of the JDK's locks, conditions, queues and futures in replay mode.
+ * Each of their waits compares readings of one thread only, so inside a trace every thread has its
+ * own clock, which advances when the host expires that thread's timeout.
+ */
+public final class TimedWaits {
+  /** Ends the spin that replaces a park for the last microsecond of a wait. */
+  private static final long TICK_NANOS = 1;
+
+  private static final ThreadLocal<long[]> CLOCK = ThreadLocal.withInitial(() -> new long[1]);
+
+  private TimedWaits() {}
+
+  /** Replaces {@link System#nanoTime}. */
+  public static long nanoTime() {
+    return Tracer.getCurrentTask() == null ? System.nanoTime() : advanceClock(TICK_NANOS);
+  }
+
+  /** Replaces {@link LockSupport#parkNanos(long)}. */
+  public static void parkNanos(long nanos) {
+    parkNanos(CLOCK, nanos);
+  }
+
+  /** Replaces {@link LockSupport#parkNanos(Object, long)}. */
+  public static void parkNanos(Object blocker, long nanos) {
+    Task task = Tracer.getCurrentTask();
+    if (task == null || nanos <= 0) {
+      LockSupport.parkNanos(blocker, nanos);
+    } else if (ReplayBackend.getInstalled().getTime().parkWithTimeout(task, nanos)) {
+      advanceClock(nanos);
+    }
+  }
+
+  private static long advanceClock(long nanos) {
+    long[] clock = CLOCK.get();
+    clock[0] += nanos;
+    return clock[0];
+  }
+}

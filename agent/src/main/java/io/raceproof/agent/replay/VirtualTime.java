@@ -1,0 +1,83 @@
+package io.raceproof.agent.replay;
+
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.gate.AgentMessage.TimerKind;
+import io.raceproof.protocol.gate.TaskValues;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Waits that end when the host releases them, and the clocks that they advance. Thread-safe. */
+final class VirtualTime {
+  private static final Object OUTSIDE_RUN = new Object();
+
+  private final HostClient host;
+
+  VirtualTime(HostClient host) {
+    this.host = host;
+  }
+
+  /** Describes a timer of {@code task}, or of no trace if that is null. */
+  static AgentMessage.TimerStarted describeTimer(
+      @Nullable Task task, TimerKind kind, long nanos, String jobName) {
+    return new AgentMessage.TimerStarted(
+        Thread.currentThread().getId(),
+        kind,
+        task == null ? 0 : task.getTraceId(),
+        task == null ? StepPath.ROOT : task.getNextStepPath(),
+        nanos,
+        jobName);
+  }
+
+  /** Returns null for a task outside the current run, which consumes real values. */
+  @Nullable TaskValueSource findValues(Task task) {
+    if (task.getBackendState() == null) {
+      Bytes reply =
+          host.awaitReply(new AgentMessage.ValuesQuery(task.getTraceId(), task.getPath()));
+      long seed =
+          Hashing.combineHashes(task.getTraceId(), Hashing.hashText(task.getPath().toString()));
+      task.setBackendState(
+          reply.isEmpty() ? OUTSIDE_RUN : new TaskValueSource(seed, TaskValues.decode(reply)));
+    }
+    return task.getBackendState() instanceof TaskValueSource values ? values : null;
+  }
+
+  void sleep(long nanos) throws InterruptedException {
+    AtomicBoolean expired = new AtomicBoolean();
+    long requestId = startTimer(Tracer.getCurrentTask(), TimerKind.SLEEP, nanos, expired);
+    while (!expired.get()) {
+      LockSupport.park(this);
+      if (Thread.interrupted()) {
+        host.withdrawRequest(requestId);
+        throw new InterruptedException("sleep interrupted");
+      }
+    }
+  }
+
+  /** Parks the calling thread once, and returns whether the timeout expired. */
+  boolean parkWithTimeout(Task task, long nanos) {
+    AtomicBoolean expired = new AtomicBoolean();
+    long requestId = startTimer(task, TimerKind.TIMEOUT, nanos, expired);
+    LockSupport.park(this);
+    host.withdrawRequest(requestId);
+    return expired.get();
+  }
+
+  private long startTimer(@Nullable Task task, TimerKind kind, long nanos, AtomicBoolean expired) {
+    Thread thread = Thread.currentThread();
+    return host.sendRequest(
+        describeTimer(task, kind, nanos, ""),
+        reply -> {
+          if (task != null && task.getBackendState() instanceof TaskValueSource values) {
+            values.advanceClocks(nanos);
+          }
+          expired.set(true);
+          LockSupport.unpark(thread);
+        });
+  }
+}

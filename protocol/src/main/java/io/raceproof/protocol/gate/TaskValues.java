@@ -1,0 +1,29 @@
+package io.raceproof.protocol.gate;
+
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.ConsumedValue;
+import java.util.List;
+
+/**
+ * The clock and random values of one replayed task.
+ *
+ * @param epochNanos the wall clock when the task starts, for readings beyond {@code recorded}
+ * @param monotonicNanos the monotonic clock at the same instant
+ */
+public record TaskValues(long epochNanos, long monotonicNanos, List<ConsumedValue> recorded) {
+  public static TaskValues decode(Bytes bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    return new TaskValues(
+        reader.readLong(), reader.readLong(), ConsumedValue.decodeAll(reader.readBytes()));
+  }
+
+  public Bytes encode() {
+    ByteWriter writer = new ByteWriter(64);
+    writer.writeLong(epochNanos);
+    writer.writeLong(monotonicNanos);
+    writer.writeBytes(ConsumedValue.encodeAll(recorded));
+    return writer.toBytes();
+  }
+}

@@ -1,0 +1,60 @@
+package io.raceproof.replay.sandbox;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Drains a service's output and keeps its last lines for error messages. Thread-safe. */
+final class OutputTail {
+  private static final int MAX_LINE_COUNT = 5;
+  private static final int MAX_LINE_LENGTH = 240;
+
+  private final Deque<String> lines = new ArrayDeque<>();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+  private OutputTail() {}
+
+  static OutputTail startReading(String service, InputStream stream) {
+    OutputTail tail = new OutputTail();
+    new Thread(() -> tail.readLines(service, stream), "service-output").start();
+    return tail;
+  }
+
+  synchronized String getText() {
+    return String.join(" | ", lines);
+  }
+
+  /** Waits briefly for the rest of an exited process's output. */
+  void awaitEnd() {
+    ended.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+  }
+
+  private void readLines(String service, InputStream stream) {
+    try (BufferedReader reader =
+        new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8))) {
+      for (String line; (line = reader.readLine()) != null; ) {
+        SandboxLog.printLine(service, line);
+        if (!line.isBlank() && !line.startsWith("\t")) {
+          addLine(line);
+        }
+      }
+    } catch (IOException e) {
+      SandboxLog.printLine(service, e);
+    } finally {
+      ended.complete(true);
+    }
+  }
+
+  private synchronized void addLine(String line) {
+    if (lines.size() == MAX_LINE_COUNT) {
+      lines.removeFirst();
+    }
+    lines.addLast(line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)));
+  }
+}

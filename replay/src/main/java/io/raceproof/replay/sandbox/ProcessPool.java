@@ -1,0 +1,167 @@
+package io.raceproof.replay.sandbox;
+
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.replay.sandbox.ServiceProcess.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The service processes of one sandbox. Distinct origins always have distinct processes. Unassigned
+ * processes stay warm until memory runs short. Thread-safe.
+ */
+public final class ProcessPool {
+  /** The memory reserved for a process that has not started yet. */
+  private static final long STARTING_PROCESS_BYTES = 256L << 20;
+
+  private final ServiceLauncher launcher;
+  private final long memoryLimitBytes;
+
+  /** By process key, least recently assigned first. */
+  private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
+
+  private final Set<String> buildPaths = new HashSet<>();
+  private long nextProcessKey;
+  private int gatePort;
+
+  ProcessPool(TestbedSettings settings) {
+    launcher = new ServiceLauncher(settings);
+    memoryLimitBytes = settings.memoryLimitBytes();
+  }
+
+  synchronized void setGatePort(int gatePort) {
+    this.gatePort = gatePort;
+  }
+
+  /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
+  synchronized void assignProcesses(Collection<Origin> origins) {
+    processes.values().removeIf(process -> !process.isAlive());
+    listProcesses(process -> process.getOrigin() != null && !origins.contains(process.getOrigin()))
+        .forEach(process -> process.setOrigin(null));
+    List<Origin> unserved = new ArrayList<>();
+    for (Origin origin : origins) {
+      if (findProcess(origin).isEmpty() && !assignWarmProcess(origin)) {
+        unserved.add(origin);
+      }
+    }
+    if (!unserved.isEmpty()) {
+      evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
+    }
+    for (Origin origin : unserved) {
+      assignProcess(launchProcess(origin.service()), origin);
+    }
+  }
+
+  /** Returns a process of {@code service} that is ready or starting, and starts one if needed. */
+  synchronized ServiceProcess obtainProcess(String service) {
+    ServiceProcess process =
+        listProcesses(other -> other.getService().equals(service) && other.isAlive()).stream()
+            .max(Comparator.comparing(ServiceProcess::getState))
+            .orElseGet(() -> launchProcess(service));
+    activateProcess(process);
+    return process;
+  }
+
+  synchronized Optional<ServiceProcess> findProcess(long processKey) {
+    return Optional.ofNullable(processes.get(processKey));
+  }
+
+  ServiceProcess getProcess(Origin origin) {
+    return findProcess(origin)
+        .orElseThrow(() -> new IllegalArgumentException("no process is assigned to " + origin));
+  }
+
+  synchronized List<ServiceProcess> listProcesses(Predicate<ServiceProcess> filter) {
+    return processes.values().stream().filter(filter).toList();
+  }
+
+  List<ServiceProcess> listAssignedProcesses() {
+    return listProcesses(process -> process.getOrigin() != null);
+  }
+
+  public Set<String> listWarmServices() {
+    return listProcesses(ServiceProcess::isAlive).stream()
+        .map(ServiceProcess::getService)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the jars, class directories and scripts from which services have been started. */
+  public synchronized Set<String> listBuildPaths() {
+    processes.values().forEach(process -> buildPaths.addAll(process.listBuildPaths()));
+    return Set.copyOf(buildPaths);
+  }
+
+  /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
+  public synchronized void enforceMemoryLimit() {
+    if (!evictProcesses(0)) {
+      processes.values().stream()
+          .max(Comparator.comparingLong(ProcessPool::readResidentBytes))
+          .ifPresent(ServiceProcess::kill);
+    }
+  }
+
+  /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
+  private boolean evictProcesses(long neededBytes) {
+    long freeBytes =
+        memoryLimitBytes
+            - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
+      if (freeBytes < neededBytes) {
+        freeBytes += readResidentBytes(process);
+        process.kill();
+      }
+    }
+    return freeBytes >= neededBytes;
+  }
+
+  /** Prefers a used process, which leaves fresh ones for restarts. */
+  private boolean assignWarmProcess(Origin origin) {
+    Optional<Map.Entry<Long, ServiceProcess>> warm =
+        processes.entrySet().stream()
+            .filter(entry -> entry.getValue().getOrigin() == null)
+            .filter(entry -> entry.getValue().getService().equals(origin.service()))
+            .max(Comparator.comparing(entry -> entry.getValue().getState()))
+            .map(Map.Entry::copyOf);
+    warm.ifPresent(
+        entry -> {
+          processes.remove(entry.getKey());
+          processes.put(entry.getKey(), entry.getValue());
+          assignProcess(entry.getValue(), origin);
+        });
+    return warm.isPresent();
+  }
+
+  private ServiceProcess launchProcess(String service) {
+    long processKey = nextProcessKey++;
+    ServiceProcess process = launcher.launchProcess(service, processKey, gatePort);
+    processes.put(processKey, process);
+    return process;
+  }
+
+  private Optional<ServiceProcess> findProcess(Origin origin) {
+    return listProcesses(process -> origin.equals(process.getOrigin())).stream().findFirst();
+  }
+
+  private static void assignProcess(ServiceProcess process, Origin origin) {
+    process.setOrigin(origin);
+    activateProcess(process);
+  }
+
+  private static void activateProcess(ServiceProcess process) {
+    if (process.getState() == State.SPARE) {
+      process.setState(State.STARTING);
+    }
+  }
+
+  private static long readResidentBytes(ServiceProcess process) {
+    return ProcessTrees.readResidentBytes(process.getHandle());
+  }
+}

@@ -1,0 +1,163 @@
+package io.raceproof.replay.sandbox;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.gate.AgentMessage;
+import java.io.File;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One running catalog command, and what its agent has reported. Thread-safe. */
+final class ServiceProcess {
+  private final String service;
+  private final ServiceEntry entry;
+  private final String bindAddress;
+  private final Process process;
+  private final OutputTail output;
+  private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Long> activationNanos = new CompletableFuture<>();
+  private volatile AgentMessage.@Nullable Hello hello;
+  private volatile @Nullable Origin origin;
+  private volatile State state = State.SPARE;
+
+  /** A process passes through these in order. */
+  enum State {
+    /** Started ahead of need. It is held at its first connection, so that it cannot touch a run. */
+    SPARE,
+    STARTING,
+    /** Ready, and has served no request. */
+    FRESH,
+    USED
+  }
+
+  ServiceProcess(String service, ServiceEntry entry, String bindAddress, Process process) {
+    this.service = service;
+    this.entry = entry;
+    this.bindAddress = bindAddress;
+    this.process = process;
+    output = OutputTail.startReading(service, process.getInputStream());
+  }
+
+  String getService() {
+    return service;
+  }
+
+  ServiceEntry getEntry() {
+    return entry;
+  }
+
+  ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void setState(State state) {
+    this.state = state;
+    activationNanos.complete(System.nanoTime());
+  }
+
+  /** Blocks while the process is a spare. */
+  void awaitActivation() {
+    activationNanos.join();
+  }
+
+  /** Returns the time since the process stopped being a spare. */
+  Duration getActiveTime() {
+    long nowNanos = System.nanoTime();
+    return Duration.ofNanos(nowNanos - activationNanos.getNow(nowNanos));
+  }
+
+  /** Returns the recorded process that this one stands in for, or null if it is unassigned. */
+  @Nullable Origin getOrigin() {
+    return origin;
+  }
+
+  void setOrigin(@Nullable Origin origin) {
+    this.origin = origin;
+  }
+
+  AgentMessage.@Nullable Hello getHello() {
+    return hello;
+  }
+
+  /** A wrapper script may start several JVMs; the last one is taken to be the service. */
+  void setHello(AgentMessage.Hello hello) {
+    this.hello = hello;
+  }
+
+  /** Returns the class path, and the paths in the command that are not directories. */
+  List<String> listBuildPaths() {
+    AgentMessage.Hello current = hello;
+    Stream<Path> classPath =
+        current == null
+            ? Stream.empty()
+            : Stream.of(current.classPath().split(File.pathSeparator, -1))
+                .map(Path.of(entry.workingDirectory())::resolve);
+    return Stream.concat(
+            classPath,
+            CatalogPaths.listCommandPaths(entry).stream().filter(path -> !Files.isDirectory(path)))
+        .map(Path::toString)
+        .toList();
+  }
+
+  void addListener(AgentMessage.Listening listener) {
+    listeners.add(listener);
+  }
+
+  List<Integer> listPorts() {
+    return listeners.stream().map(AgentMessage.Listening::requestedPort).toList();
+  }
+
+  /**
+   * Returns where a request that production received on {@code recordedPort} goes: to that port,
+   * else to the catalog's, else to the first that the service bound.
+   */
+  Optional<InetSocketAddress> findAddress(int recordedPort) {
+    return findListener(recordedPort)
+        .or(() -> findListener(Objects.requireNonNullElse(entry.port(), recordedPort)))
+        .or(() -> listeners.stream().findFirst())
+        .map(listener -> new InetSocketAddress(bindAddress, listener.actualPort()));
+  }
+
+  /** Describes {@code problem}, a predicate such as {@code "exited"}, with the last output. */
+  SandboxException createFailure(String problem, String remedy) {
+    String tail = output.getText();
+    return new SandboxException(
+        "service " + service + " " + problem + (tail.isEmpty() ? "" : "; its last output: " + tail),
+        remedy);
+  }
+
+  void requireAlive() {
+    if (!process.isAlive()) {
+      output.awaitEnd();
+      throw createFailure(
+          "exited with status " + process.exitValue() + " in the sandbox",
+          "check `services." + service + ".command`, which must stay in the foreground");
+    }
+  }
+
+  void kill() {
+    ProcessTrees.killTree(process);
+    activationNanos.complete(System.nanoTime());
+  }
+
+  private Optional<AgentMessage.Listening> findListener(int port) {
+    return listeners.stream().filter(listener -> listener.requestedPort() == port).findFirst();
+  }
+}

@@ -1,0 +1,176 @@
+package io.raceproof.replay.sandbox;
+
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.replay.quiescence.QuiescenceDetector;
+import io.raceproof.replay.sandbox.ServiceProcess.State;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Advances the services from one quiescent state to the next. Confined to the testbed's thread. */
+final class Stepper {
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * How long a step that has had no visible effect may wait on a library's real timer, such as a
+   * producer's batching delay, before its task counts as blocked.
+   */
+  private static final Duration SILENT_STEP_TIMEOUT = Duration.ofMillis(20);
+
+  private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** A longer sleep outside any trace keeps a main thread from exiting, and must never end. */
+  private static final Duration MAX_LOOP_INTERVAL = Duration.ofDays(1);
+
+  private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
+  private static final int MAX_DRAIN_ROUNDS = 200;
+
+  private final QuiescenceDetector detector = new QuiescenceDetector();
+  private final ProcessPool pool;
+  private final WaitTable waits;
+  private final Supplier<RunState> currentRun;
+
+  Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
+    this.pool = pool;
+    this.waits = waits;
+    this.currentRun = currentRun;
+  }
+
+  /** Returns the detector, set to observe the assigned and the starting processes. */
+  QuiescenceDetector prepareDetector() {
+    detector.setExcludedProcesses(
+        pool
+            .listProcesses(
+                process -> process.getOrigin() == null && process.getState() != State.STARTING)
+            .stream()
+            .map(process -> process.getHandle().pid())
+            .collect(Collectors.toSet()));
+    return detector;
+  }
+
+  /** Runs {@code action} and waits until everything that it causes has happened. */
+  void runStep(Runnable action) {
+    RunState run = currentRun.get();
+    long progressCount = run.getProgressCount();
+    action.run();
+    awaitQuiescence();
+    long startNanos = System.nanoTime();
+    while ((run.getProgressCount() == progressCount
+            || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
+        && System.nanoTime() - startNanos < SILENT_STEP_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(SILENT_STEP_POLL_INTERVAL.toNanos());
+      awaitQuiescence();
+    }
+    // A consumer that pauses between polls goes on to its next poll.
+    releaseWaits(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) && waits.isConsumerThread(wait));
+  }
+
+  /** Brings the job that {@code recordedEntry} ran to its entry gate, and releases that. */
+  void startJob(ServiceProcess process, Event recordedEntry) {
+    String jobName = recordedEntry.operation().target();
+    Predicate<Wait> isEntry =
+        wait ->
+            wait.matches(process, Wait.Kind.JOB_ENTRY)
+                && wait.getEvent().operation().target().equals(jobName);
+    if (waits.listWaits(isEntry).isEmpty()) {
+      List<Wait> timers =
+          waits.listWaits(
+              wait ->
+                  wait.process().equals(process)
+                      && wait.isTimer()
+                      && wait.getTimer().jobName().equals(jobName));
+      releaseWaits(
+          timers.isEmpty()
+              ? wait -> wait.process().equals(process) && isLoopSleep(wait, MAX_LOOP_INTERVAL)
+              : timers.get(0)::equals);
+    }
+    Wait entry =
+        waits.listWaits(isEntry).stream()
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    process.createFailure(
+                        "did not start job " + jobName + " in the sandbox",
+                        "enable the job in the settings of `services."
+                            + process.getService()
+                            + "`"));
+    runStep(() -> waits.releaseWait(entry, recordedEntry.position().traceId()));
+  }
+
+  /** Ends the work that start-up left unfinished, and brings each loop to its first gate. */
+  void parkBackgroundWork(List<ServiceProcess> readyProcesses) {
+    releaseWaits(
+        wait -> readyProcesses.contains(wait.process()) && isLoopSleep(wait, MAX_INITIAL_DELAY));
+    drainWaits(
+        wait ->
+            readyProcesses.contains(wait.process())
+                && (wait.getKind() == Wait.Kind.COMMAND
+                    || (wait.getKind() == Wait.Kind.SLEEP
+                        && wait.getDuration().compareTo(MAX_LOOP_INTERVAL) <= 0)));
+  }
+
+  /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */
+  Set<ServiceProcess> finishRun() {
+    RunState run = currentRun.get();
+    Predicate<Wait> isInRun =
+        wait -> wait.getKind() == Wait.Kind.DELIVERY || run.containsTrace(wait.getTraceId());
+    try {
+      drainWaits(isInRun);
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+      return Set.copyOf(pool.listAssignedProcesses());
+    }
+    Set<ServiceProcess> unfinished = new HashSet<>(run.listProcessesWithOpenRequests());
+    waits.listWaits(isInRun).forEach(wait -> unfinished.add(wait.process()));
+    return unfinished;
+  }
+
+  /** Releases what matches until nothing does. Calls fail, and timeouts expire last. */
+  private void drainWaits(Predicate<Wait> filter) {
+    for (int round = 0; round < MAX_DRAIN_ROUNDS; round++) {
+      List<RoutedCall> calls =
+          currentRun.get().listCalls().stream().filter(call -> call.toGate().isPresent()).toList();
+      List<Wait> steps = waits.listWaits(filter.and(wait -> wait.getKind() != Wait.Kind.TIMEOUT));
+      List<Wait> released = steps.isEmpty() && calls.isEmpty() ? waits.listWaits(filter) : steps;
+      if (released.isEmpty() && calls.isEmpty()) {
+        return;
+      }
+      runStep(
+          () -> {
+            calls.forEach(call -> call.fail(Completion.FAILED));
+            released.forEach(waits::releaseWait);
+          });
+    }
+  }
+
+  private void releaseWaits(Predicate<Wait> filter) {
+    List<Wait> released = waits.listWaits(filter);
+    if (!released.isEmpty()) {
+      released.forEach(waits::releaseWait);
+      awaitQuiescence();
+    }
+  }
+
+  private void awaitQuiescence() {
+    if (!prepareDetector().awaitQuiescence(STEP_TIMEOUT)) {
+      List<String> threadNames = detector.listRunningThreads();
+      pool.listAssignedProcesses().forEach(ServiceProcess::kill);
+      throw new SandboxException(
+          "threads " + threadNames + " ran for " + STEP_TIMEOUT.toSeconds() + " s without blocking",
+          "turn off busy-waiting threads in the catalog's settings for these services");
+    }
+    pool.listAssignedProcesses().forEach(ServiceProcess::requireAlive);
+  }
+
+  private static boolean isLoopSleep(Wait wait, Duration maxDuration) {
+    return wait.getKind() == Wait.Kind.BACKGROUND_SLEEP
+        && wait.getDuration().compareTo(maxDuration) <= 0;
+  }
+}

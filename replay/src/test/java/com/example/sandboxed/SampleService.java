@@ -1,0 +1,137 @@
+package com.example.sandboxed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** An ordinary service with one endpoint for each way of waiting that a sandbox must control. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class SampleService {
+  public static final int PORT = 8081;
+  public static final int TIMEOUT_MILLIS = 50;
+
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+  private final ReentrantLock lock = new ReentrantLock();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private String startupReply = "";
+
+  private SampleService() {}
+
+  public static void main(String[] arguments) throws IOException {
+    new SampleService().start();
+  }
+
+  private void start() throws IOException {
+    Files.writeString(Path.of("service.log"), "starting");
+    if (System.getenv("STARTUP_URL") != null) {
+      startupReply = sendRequest(System.getenv("STARTUP_URL")).join();
+    }
+    scheduler.scheduleAtFixedRate(
+        () -> callDependency("frequent-job").join(), 10, 10, MILLISECONDS);
+    scheduler.scheduleWithFixedDelay(new HourlyJob(), 1, 1, HOURS);
+    HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
+    server.setExecutor(Executors.newCachedThreadPool());
+    server.createContext("/", this::handleExchange);
+    server.start();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    String body;
+    try {
+      body = computeBody(exchange);
+    } catch (Exception e) {
+      body = Objects.requireNonNullElse(e.getCause(), e).getClass().getSimpleName();
+    }
+    try (exchange) {
+      exchange.sendResponseHeaders(200, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+
+  private String computeBody(HttpExchange exchange) throws Exception {
+    return switch (exchange.getRequestURI().getPath()) {
+      case "/echo" -> "echo " + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      case "/count" -> Integer.toString(requestCount.incrementAndGet());
+      case "/startup" -> startupReply;
+      case "/authorized" ->
+          Boolean.toString(
+              "Bearer sandbox".equals(exchange.getRequestHeaders().getFirst("Authorization")));
+      case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
+      case "/call" -> callDependency("echo").join();
+      case "/https" -> sendRequest("https://gateway.invalid/echo").join();
+      case "/future-get" -> callDependency("echo").get(TIMEOUT_MILLIS, MILLISECONDS);
+      case "/or-timeout" -> callDependency("echo").orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
+      case "/monitor" -> callUnderMonitor();
+      case "/try-lock" -> callUnderLock();
+      case "/sleep" -> measureSleep();
+      case "/schedule" -> scheduler.schedule(() -> "1", 1, HOURS).get();
+      case "/delayed" ->
+          CompletableFuture.supplyAsync(() -> "1", CompletableFuture.delayedExecutor(1, HOURS))
+              .join();
+      default -> throw new IllegalArgumentException(exchange.getRequestURI().getPath());
+    };
+  }
+
+  private synchronized String callUnderMonitor() {
+    return callDependency("echo").join();
+  }
+
+  private String callUnderLock() throws InterruptedException {
+    if (!lock.tryLock(TIMEOUT_MILLIS, MILLISECONDS)) {
+      return "busy";
+    }
+    try {
+      return callDependency("echo").join();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static String measureSleep() throws InterruptedException {
+    long startMillis = System.currentTimeMillis();
+    Thread.sleep(HOURS.toMillis(1));
+    return Long.toString(MILLISECONDS.toHours(System.currentTimeMillis() - startMillis));
+  }
+
+  private CompletableFuture<String> callDependency(String path) {
+    return sendRequest("http://dependency.invalid:9000/" + path);
+  }
+
+  private CompletableFuture<String> sendRequest(String url) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(Duration.ofMillis(TIMEOUT_MILLIS))
+            .POST(HttpRequest.BodyPublishers.ofString("ping"))
+            .build();
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(HttpResponse::body);
+  }
+
+  private final class HourlyJob implements Runnable {
+    @Override
+    public void run() {
+      callDependency("hourly-job").join();
+    }
+  }
+}
