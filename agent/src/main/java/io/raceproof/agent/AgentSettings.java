@@ -39,6 +39,10 @@ public final class AgentSettings {
     return getPath("kill.switch");
   }
 
+  public static boolean arePreImagesEnabled() {
+    return !"false".equalsIgnoreCase(getOption("redis.preimages"));
+  }
+
   static List<String> getRedactedFields() {
     return getList("redact.fields");
   }

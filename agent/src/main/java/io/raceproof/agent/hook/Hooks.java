@@ -16,6 +16,10 @@ public final class Hooks {
               "java.util.Timer",
               "java.lang.Thread",
               "java.lang.VirtualThread"),
+          Hook.forBootstrap(
+              "redis-consumer", ROOT + "redis", "java.util.concurrent.CompletableFuture"),
+          Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
+          Hook.forLibrary("lettuce", ROOT + "lettuce", "io.lettuce.core.protocol."),
           Hook.forLibrary(
               "jdk-http-server",
               ROOT + "jdkserver",

@@ -1,6 +1,9 @@
 package io.raceproof.agent.weave;
 
-/** Makes the instrumented method throw {@code cause}. Only replay mode may use it. */
+/**
+ * Makes the instrumented method throw {@code cause}. Record mode may use it only to pass on a
+ * failure that the method itself would have thrown.
+ */
 public final class HostException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

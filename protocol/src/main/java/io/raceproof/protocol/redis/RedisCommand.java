@@ -29,7 +29,11 @@ public record RedisCommand(String name, List<Bytes> arguments) {
   }
 
   public static RedisCommand fromValue(RedisValue value) {
-    List<Bytes> words = value.flattenLeaves();
+    return fromWords(value.flattenLeaves());
+  }
+
+  /** Builds a command from its name followed by its arguments. */
+  public static RedisCommand fromWords(List<Bytes> words) {
     if (words.isEmpty()) {
       throw new FormatException("Redis command has no name");
     }

@@ -3,7 +3,6 @@ package io.raceproof.protocol.redis;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * A RESP2 or RESP3 value, reduced to what every client distinguishes. Simple strings, doubles and
@@ -46,13 +45,6 @@ public sealed interface RedisValue {
           .toList();
     }
     return isNil() ? List.of() : List.of(asBytes());
-  }
-
-  default RedisValue mapTexts(UnaryOperator<Bytes> mapper) {
-    if (this instanceof Array array) {
-      return new Array(array.elements().stream().map(element -> element.mapTexts(mapper)).toList());
-    }
-    return this instanceof Text text ? new Text(mapper.apply(text.value())) : this;
   }
 
   enum Nil implements RedisValue {

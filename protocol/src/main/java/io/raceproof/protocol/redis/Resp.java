@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +42,33 @@ public final class Resp {
       throw new FormatException("truncated RESP value in " + bytes.length() + " bytes", e);
     }
     return values;
+  }
+
+  /** Reads one reply, after any push messages, and copies every byte read to {@code copy}. */
+  public static RedisValue copyReply(InputStream input, ByteArrayOutputStream copy)
+      throws IOException {
+    InputStream copying =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            byte[] next = readNBytes(1);
+            return next.length == 0 ? -1 : next[0] & 0xff;
+          }
+
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            int count = input.read(buffer, offset, length);
+            copy.write(buffer, offset, Math.max(0, count));
+            return count;
+          }
+        };
+    while (true) {
+      int start = copy.size();
+      RedisValue value = readValue(copying);
+      if (copy.toByteArray()[start] != '>') {
+        return value;
+      }
+    }
   }
 
   /** Reads exactly the bytes of one value. */

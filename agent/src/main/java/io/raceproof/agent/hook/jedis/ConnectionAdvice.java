@@ -1,0 +1,119 @@
+package io.raceproof.agent.hook.jedis;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
+import io.raceproof.agent.weave.Advice.Return;
+import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.Advice.Thrown;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.redis.RedisCommand;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.args.Rawable;
+import redis.clients.jedis.commands.ProtocolCommand;
+import redis.clients.jedis.util.RedisInputStream;
+
+/** Observes the one class through which every Jedis API sends commands and reads replies. */
+final class ConnectionAdvice {
+  private static final String CONNECTION = "redis.clients.jedis.Connection";
+
+  private ConnectionAdvice() {}
+
+  /** Jedis 4 and later. */
+  @Before(
+      type = CONNECTION,
+      method = "sendCommand(Lredis/clients/jedis/CommandArguments;)",
+      optional = true)
+  static void beginCommand(@This Connection connection, @Argument(0) Iterable<?> arguments) {
+    List<Bytes> words = new ArrayList<>();
+    for (Object argument : arguments) {
+      words.add(Bytes.wrap(((Rawable) argument).getRaw()));
+    }
+    JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
+  }
+
+  /** Jedis 3. Later versions delegate this overload to the one above. */
+  @Before(
+      type = CONNECTION,
+      method = "sendCommand(Lredis/clients/jedis/commands/ProtocolCommand;[[B)")
+  static void beginLegacyCommand(
+      @This Connection connection,
+      @Argument(0) ProtocolCommand name,
+      @Argument(1) byte[][] arguments) {
+    if (!JedisInternals.HAS_COMMAND_ARGUMENTS) {
+      List<Bytes> words = new ArrayList<>();
+      words.add(Bytes.wrap(name.getRaw()));
+      for (byte[] argument : arguments) {
+        words.add(Bytes.wrap(argument));
+      }
+      JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
+    }
+  }
+
+  @After(
+      type = CONNECTION,
+      method = {
+        "sendCommand(Lredis/clients/jedis/CommandArguments;)",
+        "sendCommand(Lredis/clients/jedis/commands/ProtocolCommand;[[B)"
+      })
+  static void endSend(
+      @Field("inputStream") @Nullable InputStream input, @Thrown @Nullable Throwable failure) {
+    JedisSession session =
+        failure != null || AgentRuntime.getBackend().isReplay()
+            ? JedisSession.findSession(input)
+            : null;
+    if (session != null) {
+      session.endSend(failure);
+    }
+  }
+
+  @Before(type = CONNECTION, method = "readProtocolWithCheckingBroken()")
+  static @Nullable JedisSession beginRead(
+      @This Connection connection, @Field("inputStream") @Nullable InputStream input) {
+    JedisSession session =
+        AgentRuntime.getBackend().isReplay() ? null : JedisSession.findSession(input);
+    if (session != null) {
+      session.readProbeReply(connection);
+    }
+    return session;
+  }
+
+  @After(type = CONNECTION, method = "readProtocolWithCheckingBroken()")
+  static void endRead(
+      @State @Nullable JedisSession session,
+      @Return @Nullable Object reply,
+      @Thrown @Nullable Throwable failure) {
+    if (session != null) {
+      session.endRead(reply, failure);
+    }
+  }
+
+  @Before(
+      type = "redis.clients.jedis.Protocol",
+      method = "read(Lredis/clients/jedis/util/RedisInputStream;",
+      replaceArgument = 0,
+      optional = true)
+  static RedisInputStream substitutePrefetchedReply(@Argument(0) RedisInputStream input) {
+    JedisSession session =
+        AgentRuntime.getBackend().isReplay() ? JedisSession.findSession(input) : null;
+    byte[] reply = session == null ? null : session.takePrefetchedReply();
+    return reply == null ? input : new RedisInputStream(new ByteArrayInputStream(reply));
+  }
+
+  @Before(type = CONNECTION, method = "disconnect()")
+  static void failUnreadCommands(@Field("inputStream") @Nullable InputStream input) {
+    JedisSession session = JedisSession.findSession(input);
+    if (session != null) {
+      session.failCommands(Completion.FAILED);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.raceproof.agent.hook.jedis;
+
+import io.raceproof.agent.hook.redis.RedisCall;
+import io.raceproof.agent.hook.redis.RedisSession;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.HostException;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.protocol.redis.Resp;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/**
+ * Matches one socket's replies to its commands. Like the connection, it is used by one thread at a
+ * time, except that another may unsubscribe or disconnect.
+ *
+ * <p>Jedis buffers pipelined commands. In replay mode each command is therefore flushed when its
+ * gate opens, and its reply is prefetched and kept until Jedis asks for it.
+ */
+final class JedisSession {
+  /** Keyed by the input stream, which a reconnect replaces. */
+  private static final WeakIdentityMap<InputStream, JedisSession> SESSIONS =
+      new WeakIdentityMap<>();
+
+  private final RedisSession session = new RedisSession();
+  private final Socket socket;
+  private final OutputStream output;
+  private final Queue<SentCommand> unanswered = new ConcurrentLinkedQueue<>();
+  private final Queue<byte[]> prefetchedReplies = new ConcurrentLinkedQueue<>();
+  private boolean readingProbeReply;
+  private boolean subscribed;
+
+  private JedisSession(Connection connection) {
+    socket = (Socket) JedisInternals.SOCKET.get(connection);
+    output = (OutputStream) JedisInternals.OUTPUT_STREAM.get(connection);
+    session.setAddress(socket.getRemoteSocketAddress());
+  }
+
+  /** Connects as {@code sendCommand} is about to, with the same failure, to learn the address. */
+  static JedisSession connectSession(Connection connection) {
+    try {
+      connection.connect();
+    } catch (RuntimeException e) {
+      throw new HostException(e);
+    }
+    return SESSIONS.computeIfAbsent(
+        (InputStream) JedisInternals.INPUT_STREAM.get(connection),
+        unused -> new JedisSession(connection));
+  }
+
+  static @Nullable JedisSession findSession(@Nullable InputStream input) {
+    return input == null ? null : SESSIONS.get(input);
+  }
+
+  void beginCommand(RedisCommand command) {
+    // Queued first: replies must stay aligned even if the rest of this method fails.
+    SentCommand sent = new SentCommand();
+    unanswered.add(sent);
+    RedisCall call = session.beginCommand(command);
+    subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
+    if (call == null) {
+      return;
+    }
+    sent.call = call;
+    call.passGate().join();
+    RedisCommand probe = call.getProbe();
+    if (probe != null) {
+      try {
+        output.write(probe.toBytes().unwrap());
+        sent.probeUnanswered = true;
+      } catch (IOException e) {
+        closeSocket();
+      }
+    }
+  }
+
+  void endSend(@Nullable Throwable failure) {
+    if (failure != null) {
+      failCommands(Completion.FAILED);
+    } else if (subscribed) {
+      unanswered.clear();
+    } else if (!unanswered.isEmpty()) {
+      prefetchReply();
+    }
+  }
+
+  /** Consumes the probe's reply that precedes the reply which Jedis is about to read. */
+  void readProbeReply(Connection connection) {
+    SentCommand next = unanswered.peek();
+    if (next == null || next.call == null || !next.probeUnanswered) {
+      return;
+    }
+    next.probeUnanswered = false;
+    readingProbeReply = true;
+    Object reply;
+    try {
+      reply = JedisInternals.readReply(connection);
+    } catch (JedisDataException errorReply) {
+      reply = errorReply;
+    } catch (Throwable connectionFailure) {
+      // The service's own read would have failed in the same way.
+      failCommands(getCompletion(connectionFailure));
+      throw new HostException(connectionFailure);
+    } finally {
+      readingProbeReply = false;
+    }
+    next.call.completeProbe(JedisInternals.convertReply(reply));
+  }
+
+  void endRead(@Nullable Object reply, @Nullable Throwable failure) {
+    if (failure != null && !(failure instanceof JedisDataException)) {
+      failCommands(getCompletion(failure));
+    } else if (!readingProbeReply) {
+      SentCommand sent = unanswered.poll();
+      if (sent != null && sent.call != null) {
+        sent.call.completeCall(JedisInternals.convertReply(failure == null ? reply : failure));
+      }
+    }
+  }
+
+  byte @Nullable [] takePrefetchedReply() {
+    return prefetchedReplies.poll();
+  }
+
+  void failCommands(Completion completion) {
+    for (SentCommand sent = unanswered.poll(); sent != null; sent = unanswered.poll()) {
+      if (sent.call != null) {
+        sent.call.failCall(completion);
+      }
+    }
+  }
+
+  private void prefetchReply() {
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    RedisValue reply;
+    try {
+      output.flush();
+      reply = Resp.copyReply(socket.getInputStream(), encoded);
+    } catch (IOException e) {
+      closeSocket();
+      failCommands(Completion.FAILED);
+      return;
+    }
+    prefetchedReplies.add(encoded.toByteArray());
+    RedisCall call = unanswered.remove().call;
+    if (call != null) {
+      call.completeCall(reply);
+    }
+  }
+
+  /** Makes Jedis meet a failure that the agent's own I/O met first. */
+  private void closeSocket() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new HostException(new JedisConnectionException(e));
+    }
+  }
+
+  private static Completion getCompletion(Throwable failure) {
+    return failure.getCause() instanceof SocketTimeoutException
+        ? Completion.TIMED_OUT
+        : Completion.FAILED;
+  }
+
+  private static final class SentCommand {
+    @Nullable RedisCall call;
+    boolean probeUnanswered;
+  }
+}

@@ -1,0 +1,97 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.redis.KeyType;
+import io.raceproof.protocol.redis.RedisDelivery;
+import io.raceproof.protocol.redis.RedisPoll;
+import io.raceproof.protocol.redis.RedisText;
+import io.raceproof.protocol.redis.RedisValue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer loop's fetch. Its messages start a delivery on the loop's thread: at once if the reply
+ * is read there, and otherwise when that thread next returns from waiting on a future.
+ */
+final class PollCall implements RedisCall {
+  private static final ThreadLocal<PollCall> LATEST = new ThreadLocal<>();
+
+  /** Keeps processes that have no consumer from touching {@link #LATEST} at every future. */
+  private static volatile boolean anyPollStarted;
+
+  private final RedisEndpoint endpoint;
+  private final RedisPoll poll;
+  private final AtomicReference<@Nullable RedisValue> undeliveredReply = new AtomicReference<>();
+
+  PollCall(RedisEndpoint endpoint, RedisPoll poll) {
+    this.endpoint = endpoint;
+    this.poll = RedisPoll.of(RedisRedaction.redactCommand(poll.command()));
+  }
+
+  /**
+   * In the handler of a loop that blocks for its messages, a non-blocking pop is a plain command.
+   */
+  static boolean isConsumerPoll(RedisPoll poll) {
+    if (Tracer.isInsideEntry()) {
+      return false;
+    }
+    PollCall latest = LATEST.get();
+    boolean inHandler =
+        latest != null
+            && latest.poll.timeoutIndex() >= 0
+            && Tracer.getCurrentTask() != null
+            && !latest.poll.keys().equals(poll.keys());
+    return !inHandler || poll.timeoutIndex() >= 0 || poll.keyType() == KeyType.STREAM;
+  }
+
+  /** Starts the delivery of the calling thread's latest poll, if its reply has arrived. */
+  static void startPendingDelivery() {
+    PollCall call = anyPollStarted ? LATEST.get() : null;
+    RedisValue reply = call == null ? null : call.undeliveredReply.getAndSet(null);
+    if (call != null && reply != null) {
+      call.startDelivery(new RedisDelivery(call.poll, RedisRedaction.redactValue(reply)));
+    }
+  }
+
+  private static void setLatest(PollCall call) {
+    anyPollStarted = true;
+    LATEST.set(call);
+  }
+
+  @Override
+  public CompletableFuture<Void> passGate() {
+    setLatest(this);
+    return Command.gatePoll(
+        endpoint.createOperation(poll.command().toBytes(), Completion.PENDING), List.of());
+  }
+
+  @Override
+  public boolean isPoll() {
+    return true;
+  }
+
+  @Override
+  public void completeCall(RedisValue reply) {
+    undeliveredReply.set(reply);
+    startPendingDelivery();
+  }
+
+  @Override
+  public void failCall(Completion completion) {}
+
+  private void startDelivery(RedisDelivery delivery) {
+    List<RedisPoll.Message> messages = delivery.getMessages();
+    if (!messages.isEmpty()) {
+      String queue = KeyPattern.inferPattern(RedisText.escapeBytes(messages.get(0).key()));
+      Tracer.startDelivery(
+          "CONSUME " + queue,
+          endpoint.createOperation(delivery.toBytes(), Completion.REPLIED),
+          delivery.getMessageLinks());
+    }
+  }
+}

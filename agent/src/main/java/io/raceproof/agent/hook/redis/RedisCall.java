@@ -1,0 +1,30 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisValue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A recorded command in flight. A client hook passes its gate, sends its probe and then the
+ * command, and ends it exactly once, on any thread.
+ */
+public interface RedisCall {
+  /** Returns a future that completes when the command may be sent: at once in record mode. */
+  CompletableFuture<Void> passGate();
+
+  /** Whether this is a consumer's poll, whose gate may stay closed indefinitely. */
+  boolean isPoll();
+
+  /** Returns the command to send immediately before this one, if any. */
+  default @Nullable RedisCommand getProbe() {
+    return null;
+  }
+
+  default void completeProbe(RedisValue reply) {}
+
+  void completeCall(RedisValue reply);
+
+  void failCall(Completion completion);
+}

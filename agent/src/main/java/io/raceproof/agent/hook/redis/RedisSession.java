@@ -1,0 +1,114 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.redis.CommandTable;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisPoll;
+import io.raceproof.protocol.redis.RedisRequest;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server-side state of one connection, whatever the client library: its database and its open
+ * transaction. Thread-safe.
+ */
+public final class RedisSession {
+  private @Nullable RedisEndpoint endpoint;
+  private int database;
+  private @Nullable List<RedisCommand> queuedCommands;
+  private List<Bytes> watchedKeys = List.of();
+  private boolean probesSafe = true;
+
+  public synchronized void setAddress(@Nullable SocketAddress address) {
+    if (address instanceof InetSocketAddress inet) {
+      endpoint = RedisEndpoint.of(inet, database);
+    }
+  }
+
+  public synchronized void selectDatabase(int index) {
+    database = index;
+    if (endpoint != null) {
+      setAddress(endpoint.address());
+    }
+  }
+
+  /**
+   * Must see every command that the connection sends, on the thread that issues it.
+   *
+   * @return null unless the command is a step of a trace or a consumer's poll
+   */
+  public @Nullable RedisCall beginCommand(RedisCommand command) {
+    ScriptCache.addScript(command);
+    RedisRequest request;
+    RedisEndpoint target;
+    boolean mayProbe;
+    synchronized (this) {
+      request = applyCommand(command);
+      target = endpoint;
+      mayProbe = probesSafe;
+    }
+    if (request == null) {
+      return null;
+    } else if (target == null) {
+      AgentRuntime.getBackend().countUnwatched("redis", "connection without a TCP address");
+      return null;
+    }
+    RedisPoll poll = request.transaction() ? null : RedisPoll.parseCommand(command);
+    return poll != null && PollCall.isConsumerPoll(poll)
+        ? new PollCall(target, poll)
+        : CommandCall.begin(target, request, mayProbe);
+  }
+
+  /** Returns the request that {@code command} makes the server execute, if any. */
+  private @Nullable RedisRequest applyCommand(RedisCommand command) {
+    List<RedisCommand> queued = queuedCommands;
+    String name = command.name();
+    switch (name) {
+      case "SELECT" -> selectDatabase((int) command.getLong(0));
+      case "MULTI" -> queuedCommands = queued == null ? new ArrayList<>() : queued;
+      case "WATCH" ->
+          watchedKeys =
+              Stream.concat(watchedKeys.stream(), command.arguments().stream()).distinct().toList();
+      case "UNWATCH" -> watchedKeys = List.of();
+      // These apply to the next command, which must not be a probe.
+      case "ASKING" -> probesSafe = false;
+      case "CLIENT" ->
+          probesSafe &= !command.isKeyword(0, "REPLY") && !command.isKeyword(0, "TRACKING");
+      case "EXEC", "DISCARD", "RESET" -> {
+        RedisRequest transaction =
+            queued != null && name.equals("EXEC")
+                ? new RedisRequest(queued, true, watchedKeys)
+                : null;
+        queuedCommands = null;
+        watchedKeys = List.of();
+        return transaction;
+      }
+      default -> {}
+    }
+    if (CommandTable.isControlCommand(name)) {
+      return null;
+    }
+    if (!CommandTable.isInterpreted(name)) {
+      AgentRuntime.getBackend().countUnwatched("redis", "command " + name);
+      if (isSubscription(command)) {
+        probesSafe = false;
+        return null;
+      }
+    }
+    if (queued != null) {
+      queued.add(command);
+      return null;
+    }
+    return RedisRequest.of(command);
+  }
+
+  /** Whether replies stop matching commands one to one after {@code command}. */
+  public static boolean isSubscription(RedisCommand command) {
+    return command.name().endsWith("SUBSCRIBE") || command.name().equals("MONITOR");
+  }
+}

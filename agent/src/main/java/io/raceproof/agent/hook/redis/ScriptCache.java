@@ -1,0 +1,48 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.redis.RedisScripts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The scripts that this process has sent, so that each EVALSHA event can carry its body.
+ * Thread-safe.
+ */
+final class ScriptCache {
+  private static final int MAX_TOTAL_BYTES = 2 << 20;
+  private static final Map<String, Bytes> BODIES_BY_DIGEST = new ConcurrentHashMap<>();
+  private static final Set<Bytes> BODIES = ConcurrentHashMap.newKeySet();
+  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
+  private ScriptCache() {}
+
+  static void addScript(RedisCommand command) {
+    int bodyIndex = RedisScripts.findBodyIndex(command);
+    if (bodyIndex >= 0 && TOTAL_BYTES.get() < MAX_TOTAL_BYTES) {
+      Bytes body = command.getArgument(bodyIndex);
+      if (BODIES.add(body)) {
+        BODIES_BY_DIGEST.put(RedisScripts.computeDigest(body), body);
+        TOTAL_BYTES.addAndGet(body.length());
+      }
+    }
+  }
+
+  static List<Bytes> findScripts(RedisRequest request) {
+    List<Bytes> scripts = new ArrayList<>();
+    for (RedisCommand command : request.commands()) {
+      String digest = RedisScripts.findDigest(command);
+      Bytes body = digest == null ? null : BODIES_BY_DIGEST.get(digest);
+      if (body != null) {
+        scripts.add(RedisRedaction.redactBytes(null, body));
+      }
+    }
+    return scripts;
+  }
+}

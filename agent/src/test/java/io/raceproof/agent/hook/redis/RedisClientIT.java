@@ -1,0 +1,220 @@
+package io.raceproof.agent.hook.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.example.redis.RedisApplication;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.redis.RedisSeedHints;
+import io.raceproof.protocol.redis.RedisText;
+import io.raceproof.protocol.redis.Resp;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The contract of every Redis client hook, against a real server and the shaded agent. */
+@ParameterizedClass
+@CsvSource({
+  "jedis, 3.10.0, ''",
+  "jedis, 4.4.8, ''",
+  "jedis, 5.2.0, ?protocol=3",
+  "jedis, '', ''",
+  "jedis, 8.0.2, ?protocol=3",
+  "lettuce-core, 5.2.2.RELEASE, ''",
+  "lettuce-core, 6.3.2.RELEASE, ''",
+  "lettuce-core, '', ''"
+})
+class RedisClientIT {
+  private static final String PASSWORD = "server-password";
+
+  private static String server;
+  private static List<Event> events;
+  private static List<UnwatchedOperation> unwatched;
+
+  @Parameter(0)
+  String library;
+
+  /** Empty for the version on the test class path. */
+  @Parameter(1)
+  String version;
+
+  @Parameter(2)
+  String uriQuery;
+
+  @BeforeParameterizedClassInvocation
+  static void runApplication(
+      String library, String version, String uriQuery, @TempDir Path directory) throws IOException {
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    server = "redis://127.0.0.1:" + port;
+    Path log = directory.resolve("log");
+    Process redis =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
+                "sh",
+                "--bind",
+                "127.0.0.1",
+                "--port",
+                Integer.toString(port),
+                "--requirepass",
+                PASSWORD)
+            .directory(directory.toFile())
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> Files.readString(log).contains("Ready to accept"));
+      String uri = "redis://:" + PASSWORD + "@localhost:" + port + "/2" + uriQuery;
+      try (InstrumentedJvm jvm =
+          new InstrumentedJvm(
+              List.of(
+                  "-cp",
+                  buildClassPath(library, version),
+                  RedisApplication.class.getName(),
+                  library,
+                  uri))) {
+        events =
+            jvm.waitForExit().stream()
+                .filter(event -> event.operation().protocol() == Protocol.REDIS)
+                .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
+                .toList();
+        unwatched = jvm.getUnwatched();
+        assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+      }
+    } finally {
+      redis.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void recordsCommandsPipelinesAndTransactionsButNoSetUp() {
+    assertThat(events.subList(0, 8))
+        .map(RedisClientIT::describeCommand)
+        .containsExactly(
+            "[SET stock 5] OK [WRITE]",
+            "[SET note a] OK [WRITE]",
+            "[DECR stock] 4 [INCREMENT]",
+            "[DEL note] 1 [DELETE]",
+            "[GET stock] 4 [READ]",
+            "[WATCH stock] OK []",
+            "[SET stock 3, INCR sold] [OK, 1] [CLAIM, INCREMENT]",
+            "[SET lock a NX PX 90000] OK [CLAIM]");
+    assertThat(findCommand("GET stock").site().frames())
+        .map(CodeFrame::methodName)
+        .contains("runCommands");
+    assertThat(describeCommand(findCommand("LLEN"))).contains("WRONGTYPE").endsWith("[]");
+    assertThat(describeCommand(findCommand("GET large"))).contains(RedisApplication.LARGE_VALUE);
+  }
+
+  @Test
+  void identifiesTheDatabaseByAddress() {
+    assertThat(findCommand("GET stock").operation().target()).isEqualTo(server + "/2");
+    assertThat(findCommand("HGET").accesses())
+        .map(Access::resource)
+        .containsExactly(new Resource(server + "/3", "user", "password"));
+  }
+
+  @Test
+  void attachesScriptBodyAndPreImage() {
+    RedisSeedHints hints = RedisSeedHints.fromBytes(findCommand("EVALSHA").operation().seedHints());
+    // Jedis 4 connects its socket to the resolved address.
+    assertThat(hints.hostName()).isEqualTo(version.startsWith("4.") ? "" : "localhost");
+    assertThat(hints.scripts()).containsExactly(Bytes.ofUtf8(RedisApplication.SCRIPT));
+    assertThat(RedisText.describeValue(hints.preImage()))
+        .isEqualTo("[[stock, string, -1, 1, 1, [3]]]");
+  }
+
+  @Test
+  void tracksHeldLocks() {
+    assertThat(findCommand("EVALSHA").task().lockDigest()).isNotZero();
+    assertThat(findCommand("LLEN").task().lockDigest()).isZero();
+  }
+
+  @Test
+  void recordsNoSecret() {
+    assertThat(events.toString())
+        .contains("ann")
+        .doesNotContain(PASSWORD, "hunter2", "4111111111111111");
+  }
+
+  @Test
+  void countsUnknownCommands() {
+    assertThat(unwatched).containsExactly(new UnwatchedOperation("redis", "command DBSIZE", 1));
+  }
+
+  @Test
+  void startsATraceForEachDelivery() {
+    List<Event> deliveries =
+        events.stream().filter(event -> event.kind() == EventKind.ENTRY).toList();
+    assertThat(deliveries)
+        .map(Event::messages)
+        .containsExactly(findCommand("RPUSH").messages(), findCommand("XADD").messages());
+    assertThat(deliveries)
+        .map(event -> event.position().traceId())
+        .doesNotHaveDuplicates()
+        .containsExactly(
+            findCommand("INCR shipped").position().traceId(),
+            findCommand("INCR notified").position().traceId());
+  }
+
+  private static Event findCommand(String prefix) {
+    return events.stream()
+        .filter(
+            event ->
+                event.kind() == EventKind.COMMAND
+                    && describeCommand(event).startsWith("[" + prefix))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String describeCommand(Event event) {
+    return RedisRequest.fromBytes(event.operation().request()).commands()
+        + " "
+        + RedisText.describeValue(Resp.decodeValue(event.operation().response()))
+        + " "
+        + event.accesses().stream().map(Access::type).toList();
+  }
+
+  private static String buildClassPath(String library, String version) {
+    String jar =
+        InstrumentedJvm.AGENT_TARGET
+            .resolve("redis-clients")
+            .resolve(library + "-" + version + ".jar")
+            .toString();
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(
+            element ->
+                !version.isEmpty() && new File(element).getName().startsWith(library + "-")
+                    ? jar
+                    : element)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}
