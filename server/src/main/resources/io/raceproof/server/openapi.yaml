@@ -1,0 +1,214 @@
+openapi: 3.1.0
+info:
+  title: Raceproof
+  version: "1"
+  description: >
+    Any node answers for the cluster. A node with credentials needs the reader or admin token for
+    GET requests, and the admin token for all others.
+security: [{token: []}]
+paths:
+  /api/v1/findings:
+    get:
+      summary: List findings, oldest first
+      parameters:
+        - {name: state, in: query, description: A finding state or all, schema: {type: string, default: confirmed}}
+        - {name: harm, in: query, schema: {$ref: "#/components/schemas/Harm"}}
+        - {name: service, in: query, schema: {type: string}}
+        - {name: text, in: query, description: "Part of the id, summary, a key or an owner", schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The matching findings
+          headers:
+            X-Total-Count: {description: Matches before offset and limit, schema: {type: integer}}
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Finding"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /api/v1/findings/{id}:
+    parameters: &id [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Get one finding's report
+      parameters:
+        - {name: format, in: query, schema: {enum: [json, text, markdown, html], default: json}}
+      responses:
+        "200":
+          description: The report. The JSON form adds proof, usual_fix and rerun_command to the finding
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Finding"}}
+            text/plain: {}
+            text/markdown: {}
+            text/html: {}
+        default: *error
+  /api/v1/findings/{id}/bundle:
+    parameters: *id
+    get:
+      summary: Download the bundle that `raceproof replay` reruns
+      responses:
+        "200": {description: The bundle, content: {application/octet-stream: {}}}
+        default: *error
+  /api/v1/status:
+    get:
+      summary: Get the ledger, windows, nodes, emitters and replay queue
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+  /api/v1/emitters:
+    get:
+      summary: List the emitters
+      responses:
+        "200":
+          description: The roster
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Emitter"}}}}
+        default: *error
+  /api/v1/emitters/retire:
+    post:
+      summary: Retire emitters by emitter id or instance id
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses: &retired
+        "200":
+          description: The ids of the retired emitters
+          content: {application/json: {schema: &strings {type: array, items: {type: string}}}}
+        default: *error
+  /api/v1/emitters/sync:
+    post:
+      summary: Retire the emitters that the orchestrator does not list
+      description: An emitter that started or sealed after listed_at is kept, so send the list at least 3 s after taking it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [live_instance_ids, listed_at]
+              properties:
+                live_instance_ids: *strings
+                listed_at: &time {type: string, format: date-time}
+      responses: *retired
+  /api/v1/nodes/{id}:
+    parameters: *id
+    delete:
+      summary: Forget a stopped node and remove its vote
+      responses: &empty
+        "204": {description: Done}
+        default: *error
+  /api/v1/nodes/{id}/drain:
+    parameters: *id
+    post: {summary: Start draining a collector, responses: *empty}
+    delete: {summary: Return a collector to service, responses: *empty}
+  /api/v1/nodes/{id}/promote:
+    parameters: *id
+    post: {summary: Give a running controller a vote, responses: *empty}
+  /api/v1/configuration/reload:
+    post: {summary: Reload this node's configuration file, responses: *empty}
+  /api/v1/controller:
+    get:
+      summary: Get this node's Raft state, even without a leader
+      responses:
+        "200": {description: "id, recovered, leader, term, last_entry and voters", content: {application/json: {}}}
+        default: *error
+  /api/v1/controller/override-recovery:
+    post: {summary: "Recover this controller from the reachable logs, which can lose findings", responses: *empty}
+  /metrics:
+    get:
+      summary: Get Prometheus metrics
+      responses: &text
+        "200": {description: Success, content: {text/plain: {}}}
+        default: *error
+  /healthz:
+    get: {summary: Check that the process answers, security: [], responses: *text}
+  /readyz:
+    get: {summary: Check that the node has started and reaches the leader, security: [], responses: *text}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Error:
+      description: 400 bad input, 401 no valid token, 403 wrong token, 404 unknown id, 503 no leader
+      content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+  schemas:
+    Harm:
+      enum: [lost_update, duplicate_effect, stale_check, order_violation, diverged_copy, invariant_violation]
+    Finding:
+      type: object
+      properties:
+        id: {type: string}
+        state:
+          description: Only confirmed is a report
+          enum: [pending, confirmed, refuted, incomplete, inconclusive, suppressed, fixed]
+        reason: {type: string}
+        harm: {oneOf: [{$ref: "#/components/schemas/Harm"}, {type: "null"}]}
+        evidence: {enum: [observed, predicted, null]}
+        summary: {type: string}
+        resources: {type: array, items: {type: string}, description: Contested key first}
+        services: *strings
+        owners: *strings
+        occurrence_count: &count {type: integer, format: int64}
+        first_seen_at: *time
+        confirmed_at: &optionalTime {type: [string, "null"], format: date-time}
+    EventCounts:
+      type: object
+      description: emitted = acknowledged + buffered + sampled_out + dropped; acknowledged = analyzed + pending
+      properties:
+        emitted: *count
+        buffered: *count
+        acknowledged: *count
+        pending: *count
+        analyzed: *count
+        refused: *count
+        sampled_out: *count
+        dropped: *count
+    Emitter:
+      type: object
+      properties:
+        id: {type: string}
+        service: {type: string}
+        instance_id: {type: string}
+        build_digest: {type: string}
+        state: {enum: [live, silent, retired]}
+        started_at: *time
+        sealed_through: *optionalTime
+        retirement_cause: {enum: [shutdown, probe_refused, successor, orchestrator, operator, null]}
+        unsealed_tail: {type: boolean, description: The emitter ended with a loss of unknown size}
+        events: {$ref: "#/components/schemas/EventCounts"}
+    Node:
+      type: object
+      properties:
+        id: {type: string}
+        roles: {type: array, items: {enum: [collector, controller, sandbox]}}
+        pid: *count
+        api: {type: string}
+        data_address: {type: string}
+        state: {enum: [up, draining, drained, down]}
+        leader: {type: boolean}
+        partition_count: *count
+        isolation: {type: [string, "null"]}
+        ingestion: {type: [object, "null"]}
+    Status:
+      type: object
+      properties:
+        events: {$ref: "#/components/schemas/EventCounts"}
+        windows:
+          type: object
+          properties:
+            open: *count
+            complete: *count
+            incomplete: *count
+            recent_seconds: &objects {type: array, items: {type: object}}
+            defects: *objects
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        emitters: {type: array, items: {$ref: "#/components/schemas/Emitter"}}
+        replay_queue:
+          type: object
+          properties:
+            waiting: *count
+            running: *count
+            completed: *count
+            shed: *count
+            slots: *count
+            oldest_waiting_seconds: *count
+        findings: {type: object, description: Counts by state, additionalProperties: {type: integer}}
+        hot_keys: *objects
+        unwatched: *objects
+        alerts: *strings

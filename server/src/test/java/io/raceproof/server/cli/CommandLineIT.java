@@ -1,0 +1,54 @@
+package io.raceproof.server.cli;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.server.local.Installation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class CommandLineIT {
+  @TempDir Path directory;
+  private Script script;
+
+  @BeforeEach
+  void writeFiles() throws IOException {
+    script = new Script(directory);
+    Files.writeString(directory.resolve("empty.yaml"), "services: {}\n");
+    Files.writeString(directory.resolve("bad.yaml"), "\nservice: {}\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+      findings --bogus | Unknown option: '--bogus'
+      cluster | Missing required subcommand
+      cluster start --config bad.yaml --data-dir data | bad.yaml:2: unknown key 'service'
+      cluster stop --data-dir data | no cluster was started in data
+      replay missing.bundle --config empty.yaml | missing.bundle: no such file
+      replay bad.yaml --config empty.yaml | bad.yaml is not a usable bundle
+      """)
+  void badInputExitsWithTwoAndNamesTheCause(String command, String message) throws IOException {
+    Script.Result result = script.runCommand(command.split(" ", -1));
+
+    assertThat(result.errors()).contains(message).doesNotContain("\tat ");
+    assertThat(result.output()).isEmpty();
+    assertThat(result.status()).isEqualTo(2);
+  }
+
+  @Test
+  void runBecomesTheServiceAndWritesItsCatalogEntry() throws IOException {
+    String agentPath = script.readOutput("agent-path").strip();
+    String service = "echo $RACEPROOF_SERVICE $RACEPROOF_COLLECTORS $JAVA_TOOL_OPTIONS; exit 7";
+
+    Script.Result result = script.runCommand("run", "--service", "orders", "--collectors", "collector.invalid:1", "--", "sh", "-c", service);
+
+    assertThat(result.status()).isEqualTo(7);
+    assertThat(result.output()).isEqualTo("orders collector.invalid:1 \"-javaagent:" + agentPath + "\"\n");
+    ServiceEntry entry = new Installation(script.root(), directory).loadConfiguration(null).getConfiguration().services().get("orders");
+    assertThat(entry.command()).containsExactly("sh", "-c", service);
+  }
+}

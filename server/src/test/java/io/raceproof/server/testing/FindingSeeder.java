@@ -1,0 +1,34 @@
+package io.raceproof.server.testing;
+
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.server.rpc.ControlClient;
+import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.TokenKind;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+/** Stores findings through the control RPC, acting as a collector and a sandbox worker. */
+public final class FindingSeeder {
+  private final CandidateSink sink;
+  private final ReplayQueue queue;
+  private final AtomicLong signatures = new AtomicLong();
+
+  public FindingSeeder(Credentials credentials, String... controllerUrls) {
+    ControlClient control = new ControlClient(new NodeClient(credentials, TokenKind.PEER), List.of(controllerUrls), null);
+    sink = control.createProxy(CandidateSink.class, TestNode.TIMEOUT);
+    queue = control.createProxy(ReplayQueue.class, TestNode.TIMEOUT);
+  }
+
+  public void addReport(String key) throws IOException {
+    addVerdict(key, new Verdict.Confirmed(SampleReports.createProof(key)));
+  }
+
+  public void addVerdict(String key, Verdict verdict) throws IOException {
+    sink.submitCandidate(SampleReports.createCandidate(signatures.incrementAndGet(), key));
+    queue.completeJob("test", queue.leaseJob("test", Set.of()).jobId(), verdict);
+  }
+}
