@@ -19,6 +19,9 @@ final class NodeService implements NodeRegistry {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETENTION = Duration.ofDays(1);
 
+  /** Workers hold no data, and an orchestrator gives each replacement a new id. */
+  private static final Duration WORKER_RETENTION = Duration.ofMinutes(10);
+
   private final StateAccess access;
   private final Instant termStartAt;
   private final Map<String, ReceivedReport> reports = new ConcurrentHashMap<>();
@@ -96,7 +99,9 @@ final class NodeService implements NodeRegistry {
       ReceivedReport received = reports.get(member.id());
       Instant lastSeenAt = received == null ? termStartAt : received.receivedAt();
       if (!member.roles().contains(Role.CONTROLLER)
-          && lastSeenAt.plus(RETENTION).isBefore(access.getTime())) {
+          && lastSeenAt
+              .plus(member.roles().contains(Role.COLLECTOR) ? RETENTION : WORKER_RETENTION)
+              .isBefore(access.getTime())) {
         removeNode(member.id());
       }
     }

@@ -2,6 +2,7 @@ package io.raceproof.server.api;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.document.Resources;
@@ -55,6 +56,10 @@ final class NodeRoutes {
   }
 
   private void sendReadiness(Context context) throws IOException {
+    Controller controller = backend.controller();
+    if (controller != null && !controller.getRaftNode().getStatus().recovered()) {
+      throw new IOException("this controller has not caught up with the others");
+    }
     if (!backend.readiness().getAsBoolean()) {
       throw new IOException("this node has not reached a controller leader recently");
     }

@@ -8,6 +8,7 @@ import io.raceproof.protocol.config.Invariant;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.config.Suppression;
+import io.raceproof.replay.oracle.InvariantEvaluator;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -152,7 +153,11 @@ final class ConfigurationParser {
     YamlValue expression = fields.requireField("expression");
     Invariant invariant =
         new Invariant(fields.requireField("name").asText(), parseKeys(fields), expression.asText());
-    // VALIDATE
+    try {
+      InvariantEvaluator.validate(invariant);
+    } catch (IllegalArgumentException e) {
+      throw expression.createError(String.valueOf(e.getMessage()));
+    }
     return invariant;
   }
 

@@ -2,6 +2,7 @@ package io.raceproof.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,14 +33,16 @@ public record LocalCatalog(Path directory) {
     env.keySet().removeIf(SESSION_VARIABLE.asMatchPredicate());
     record Entry(List<String> command, Map<String, String> env, String workingDirectory) {}
     Path file = directory.resolve(URLEncoder.encode(service, UTF_8) + ".json");
-    PrivateFiles.writeFile(
-        file,
+    String json =
         Json.MAPPER
             .writerWithDefaultPrettyPrinter()
-            .writeValueAsBytes(
+            .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .writeValueAsString(
                 Map.of(
                     "services",
-                    Map.of(service, new Entry(command, env, workingDirectory.toString())))));
+                    Map.of(service, new Entry(command, env, workingDirectory.toString()))));
+    // YAML accepts only printable characters, and JSON leaves DEL unescaped.
+    PrivateFiles.writeFile(file, json.replace("\177", "\\u007f").getBytes(UTF_8));
     return file;
   }
 

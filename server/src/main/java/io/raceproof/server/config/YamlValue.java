@@ -35,8 +35,8 @@ record YamlValue(Path file, String keyPath, Node node) {
     options.setMaxAliasesForCollections(10_000);
     options.setCodePointLimit(TextFiles.MAX_FILE_BYTES);
     try {
-      // JSON allows tabs as indentation, and never inside strings; YAML forbids them.
-      String source = text.stripLeading().startsWith("{") ? text.replace('\t', ' ') : text;
+
+      String source = text.stripLeading().startsWith("{") ? adaptJson(text) : text;
       List<YamlValue> documents = new ArrayList<>();
       new Yaml(options)
           .composeAll(new StringReader(source))
@@ -57,6 +57,11 @@ record YamlValue(Path file, String keyPath, Node node) {
     } catch (YAMLException e) {
       throw new IllegalArgumentException(file + ": invalid YAML: " + e.getMessage(), e);
     }
+  }
+
+  /** Rewrites the two JSON forms that YAML 1.1 lacks: tabs between tokens, and escaped slashes. */
+  private static String adaptJson(String json) {
+    return json.replace('\t', ' ').replaceAll("(\\\\\\\\)|\\\\(/)", "$1$2");
   }
 
   private static String describeSyntaxError(MarkedYAMLException error) {

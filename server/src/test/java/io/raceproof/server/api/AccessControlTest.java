@@ -1,5 +1,9 @@
 package io.raceproof.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.raceproof.server.node.NodeOptions;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
@@ -20,9 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class AccessControlTest {
   @TempDir static Path directory;
   private static Credentials credentials;
@@ -31,10 +33,12 @@ class AccessControlTest {
 
   @BeforeAll
   static void startNode() throws IOException {
-    credentials = CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
+    credentials =
+        CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
     client = HttpClient.newBuilder().sslContext(credentials.createClientContext()).build();
     // The client must also trust a certificate that is reissued for more hosts.
-    CredentialsGenerator.createCredentials(credentials.directory(), List.of("*.raceproof.test", "192.0.2.1"));
+    CredentialsGenerator.createCredentials(
+        credentials.directory(), List.of("*.raceproof.test", "192.0.2.1"));
     node = new TestNode(directory, credentials);
     node.seeder.addReport("stock:7");
   }
@@ -60,8 +64,10 @@ class AccessControlTest {
     "POST, /internal/raft/get_voter_status, PEER, 200",
     "POST, /internal/control/completeJob, EMITTER, 403"
   })
-  void eachTokenOpensOnlyItsRoutes(String method, String path, TokenKind kind, int expectedStatus) throws Exception {
-    HttpRequest.Builder request = node.createRequest(path).method(method, HttpRequest.BodyPublishers.noBody());
+  void eachTokenOpensOnlyItsRoutes(String method, String path, TokenKind kind, int expectedStatus)
+      throws Exception {
+    HttpRequest.Builder request =
+        node.createRequest(path).method(method, HttpRequest.BodyPublishers.noBody());
     if (kind != null) {
       request.header("Authorization", "Bearer " + credentials.readToken(kind));
     }
@@ -79,18 +85,28 @@ class AccessControlTest {
 
   @Test
   void clientOfAnotherAuthorityRejectsTheNode() throws IOException {
-    NodeClient other = new NodeClient(CredentialsGenerator.createCredentials(directory.resolve("other"), List.of()), TokenKind.READER);
+    NodeClient other =
+        new NodeClient(
+            CredentialsGenerator.createCredentials(directory.resolve("other"), List.of()),
+            TokenKind.READER);
 
-    assertThatThrownBy(() -> other.sendRequest(node.url, NodeClient.Request.get("/healthz", TestNode.TIMEOUT))).hasMessageContaining("SSLHandshakeException");
+    assertThatThrownBy(
+            () -> other.sendRequest(node.url, NodeClient.Request.get("/healthz", TestNode.TIMEOUT)))
+        .hasMessageContaining("SSLHandshakeException");
   }
 
   @Test
   void addressOtherThanLoopbackNeedsCredentials() {
-    assertThatThrownBy(() -> new NodeOptions.Network(InetAddress.getByAddress(new byte[4]), 1, 2, null)).hasMessageContaining("needs tokens and TLS");
+    assertThatThrownBy(
+            () -> new NodeOptions.Network(InetAddress.getByAddress(new byte[4]), 1, 2, null))
+        .hasMessageContaining("needs tokens and TLS");
   }
 
   private static HttpRequest.Builder createBasicRequest(String password) {
-    return node.createRequest("/").header("Authorization", "Basic " + Base64.getEncoder().encodeToString(("user:" + password).getBytes(UTF_8)));
+    return node.createRequest("/")
+        .header(
+            "Authorization",
+            "Basic " + Base64.getEncoder().encodeToString(("user:" + password).getBytes(UTF_8)));
   }
 
   private static int getStatus(HttpRequest.Builder request) throws Exception {

@@ -1,6 +1,11 @@
 package io.raceproof.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Verdict;
@@ -30,10 +35,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import com.sun.net.httpserver.HttpServer;
 import org.yaml.snakeyaml.Yaml;
 
 class ApiServerTest {
@@ -64,9 +65,18 @@ class ApiServerTest {
     assertThat(reports).hasSize(1);
     assertThat(reports.get(0).get("harm").asText()).isEqualTo("lost_update");
     assertThat(reports.get(0).get("owners").toString()).isEqualTo("[\"team-checkout\"]");
-    byte[] bundle = client.send(node.createRequest("/api/v1/findings/" + reports.get(0).get("id").asText() + "/bundle").build(), HttpResponse.BodyHandlers.ofByteArray()).body();
-    assertThat(BundleFile.decodeBundle(bundle).proof()).isEqualTo(SampleReports.createProof("stock:7"));
-    assertThat(BundleFile.decodeBundle(bundle).candidate()).isEqualTo(SampleReports.createCandidate(1, "stock:7"));
+    byte[] bundle =
+        client
+            .send(
+                node.createRequest(
+                        "/api/v1/findings/" + reports.get(0).get("id").asText() + "/bundle")
+                    .build(),
+                HttpResponse.BodyHandlers.ofByteArray())
+            .body();
+    assertThat(BundleFile.decodeBundle(bundle).proof())
+        .isEqualTo(SampleReports.createProof("stock:7"));
+    assertThat(BundleFile.decodeBundle(bundle).candidate())
+        .isEqualTo(SampleReports.createCandidate(1, "stock:7"));
   }
 
   @Test
@@ -74,64 +84,117 @@ class ApiServerTest {
     assertError(node.createRequest("/api/v1/findings?state=done"), 400, "unknown state 'done'");
     assertError(node.createRequest("/api/v1/findings?limit=-1"), 400, "must not be negative");
     assertError(node.createRequest("/api/v1/findings/rp-0"), 404, "no finding has the id rp-0");
-    assertError(node.createRequest("/api/v1/findings/" + getJson("/api/v1/findings?state=refuted").get(0).get("id").asText() + "/bundle"), 400, "is refuted, so it has no bundle");
+    assertError(
+        node.createRequest(
+            "/api/v1/findings/"
+                + getJson("/api/v1/findings?state=refuted").get(0).get("id").asText()
+                + "/bundle"),
+        400,
+        "is refuted, so it has no bundle");
     assertError(createPost("/api/v1/emitters/retire", "{}"), 400, "field id is missing");
     assertError(createPost("/internal/control/leaseJob", "[]"), 400, "2 arguments");
-    assertError(createPost("/api/v1/configuration/reload", "").header("Origin", "http://shop.example"), 403, "web page");
+    assertError(
+        createPost("/api/v1/configuration/reload", "").header("Origin", "http://shop.example"),
+        403,
+        "web page");
   }
 
   @Test
   void openApiDocumentMatchesTheRoutesAndFields() throws Exception {
-    JsonNode document = Json.MAPPER.valueToTree(new Yaml().load(sendRequest(node.createRequest("/openapi.yaml")).body()));
+    JsonNode document =
+        Json.MAPPER.valueToTree(
+            new Yaml().load(sendRequest(node.createRequest("/openapi.yaml")).body()));
     for (Map.Entry<String, JsonNode> path : document.get("paths").properties()) {
       for (String method : List.of("get", "post", "delete")) {
         if (path.getValue().has(method)) {
-          HttpResponse<String> response = sendRequest(node.createRequest(path.getKey().replace("{id}", "x")).method(method.toUpperCase(Locale.ROOT), HttpRequest.BodyPublishers.noBody()));
+          HttpResponse<String> response =
+              sendRequest(
+                  node.createRequest(path.getKey().replace("{id}", "x"))
+                      .method(
+                          method.toUpperCase(Locale.ROOT), HttpRequest.BodyPublishers.noBody()));
           assertThat(response.statusCode()).as(path.getKey()).isNotEqualTo(500);
           assertThat(response.body()).as(path.getKey()).doesNotContain("Endpoint");
         }
       }
     }
     assertError(node.createRequest("/api/v1/unknown"), 404, "Endpoint");
-    Map<String, JsonNode> examples = Map.of("Finding", getJson("/api/v1/findings").get(0), "Status", getJson("/api/v1/status"), "EventCounts", getJson("/api/v1/status").get("events"));
-    examples.forEach((schema, example) -> assertThat(document.at("/components/schemas/" + schema + "/properties").propertyStream().map(Map.Entry::getKey))
-        .containsExactlyElementsOf(example.propertyStream().map(Map.Entry::getKey).toList()));
+    Map<String, JsonNode> examples =
+        Map.of(
+            "Finding",
+            getJson("/api/v1/findings").get(0),
+            "Status",
+            getJson("/api/v1/status"),
+            "EventCounts",
+            getJson("/api/v1/status").get("events"));
+    examples.forEach(
+        (schema, example) ->
+            assertThat(
+                    document
+                        .at("/components/schemas/" + schema + "/properties")
+                        .propertyStream()
+                        .map(Map.Entry::getKey))
+                .containsExactlyElementsOf(
+                    example.propertyStream().map(Map.Entry::getKey).toList()));
   }
 
   @Test
   void metricsDescribeTheCluster() throws Exception {
-    await().atMost(TestNode.TIMEOUT).until(() -> sendRequest(node.createRequest("/readyz")).statusCode() == 200);
+    await()
+        .atMost(TestNode.TIMEOUT)
+        .until(() -> sendRequest(node.createRequest("/readyz")).statusCode() == 200);
 
-    assertThat(sendRequest(node.createRequest("/metrics")).body()).contains("raceproof_findings{state=\"confirmed\"} 1.0", "raceproof_replays_total 2.0", "raceproof_node_up{node=\"node\"} 1.0");
+    assertThat(sendRequest(node.createRequest("/metrics")).body())
+        .contains(
+            "raceproof_findings{state=\"confirmed\"} 1.0",
+            "raceproof_replays_total 2.0",
+            "raceproof_node_up{node=\"node\"} 1.0");
   }
 
   @Test
   void changedConfigurationAppliesAndAnInvalidOneDoesNot() throws Exception {
-    PrivateFiles.writeFile(node.configurationFile, "suppressions: [{keys: 'stock:*', reason: known}]".getBytes(UTF_8));
+    PrivateFiles.writeFile(
+        node.configurationFile, "suppressions: [{keys: 'stock:*', reason: known}]".getBytes(UTF_8));
     await().atMost(TestNode.TIMEOUT).until(() -> getJson("/api/v1/findings").isEmpty());
 
     PrivateFiles.writeFile(node.configurationFile, "supressions: []".getBytes(UTF_8));
 
-    assertError(createPost("/api/v1/configuration/reload", ""), 400, "raceproof.yaml:1: unknown key 'supressions'");
+    assertError(
+        createPost("/api/v1/configuration/reload", ""),
+        400,
+        "raceproof.yaml:1: unknown key 'supressions'");
     assertThat(getJson("/api/v1/findings?state=suppressed")).hasSize(1);
-    assertThat(sendRequest(node.createRequest("/metrics")).body()).contains("raceproof_configuration_valid 0.0");
+    assertThat(sendRequest(node.createRequest("/metrics")).body())
+        .contains("raceproof_configuration_valid 0.0");
   }
 
   @Test
   void webhookIsSignedAndRetriedUntilAccepted() throws Exception {
     record Delivery(String timestamp, String signature, String body) {}
     List<Delivery> deliveries = new CopyOnWriteArrayList<>();
-    HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    receiver.createContext("/hook", exchange -> {
-      deliveries.add(new Delivery(exchange.getRequestHeaders().getFirst("Raceproof-Timestamp"), exchange.getRequestHeaders().getFirst("Raceproof-Signature"), new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-      exchange.sendResponseHeaders(deliveries.size() == 1 ? 500 : 200, -1);
-      exchange.close();
-    });
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/hook",
+        exchange -> {
+          deliveries.add(
+              new Delivery(
+                  exchange.getRequestHeaders().getFirst("Raceproof-Timestamp"),
+                  exchange.getRequestHeaders().getFirst("Raceproof-Signature"),
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+          exchange.sendResponseHeaders(deliveries.size() == 1 ? 500 : 200, -1);
+          exchange.close();
+        });
     receiver.start();
     try {
       node.seeder.addReport("<!channel>");
-      Files.writeString(node.configurationFile, "suppressions: [{keys: 'stock:*', reason: known}]\nwebhook: {secret: key, url: 'http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook'}");
-      FindingStore store = new ControlClient(new NodeClient(null, TokenKind.PEER), List.of(node.url), null).createProxy(FindingStore.class, TestNode.TIMEOUT);
+      Files.writeString(
+          node.configurationFile,
+          "suppressions: [{keys: 'stock:*', reason: known}]\nwebhook: {secret: key, url: 'http://127.0.0.1:"
+              + receiver.getAddress().getPort()
+              + "/hook'}");
+      FindingStore store =
+          new ControlClient(new NodeClient(null, TokenKind.PEER), List.of(node.url), null)
+              .createProxy(FindingStore.class, TestNode.TIMEOUT);
       await().atMost(TestNode.TIMEOUT).until(() -> store.listUnannouncedFindings().isEmpty());
     } finally {
       receiver.stop(0);
@@ -141,11 +204,20 @@ class ApiServerTest {
     Delivery accepted = deliveries.get(1);
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec("key".getBytes(UTF_8), "HmacSHA256"));
-    assertThat(accepted.signature()).isEqualTo("sha256=" + HexFormat.of().formatHex(mac.doFinal((accepted.timestamp() + "." + accepted.body()).getBytes(UTF_8))));
-    assertThat(Json.MAPPER.readTree(accepted.body()).get("text").asText()).startsWith("Race confirmed: &lt;!channel&gt; ended").contains(node.url + "/findings/rp-");
+    assertThat(accepted.signature())
+        .isEqualTo(
+            "sha256="
+                + HexFormat.of()
+                    .formatHex(
+                        mac.doFinal(
+                            (accepted.timestamp() + "." + accepted.body()).getBytes(UTF_8))));
+    assertThat(Json.MAPPER.readTree(accepted.body()).get("text").asText())
+        .startsWith("Race confirmed: &lt;!channel&gt; ended")
+        .contains(node.url + "/findings/rp-");
   }
 
-  private void assertError(HttpRequest.Builder request, int status, String message) throws Exception {
+  private void assertError(HttpRequest.Builder request, int status, String message)
+      throws Exception {
     HttpResponse<String> response = sendRequest(request);
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(Json.MAPPER.readTree(response.body()).get("error").asText()).contains(message);

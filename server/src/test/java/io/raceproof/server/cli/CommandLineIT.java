@@ -1,5 +1,7 @@
 package io.raceproof.server.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.server.local.Installation;
 import java.io.IOException;
@@ -10,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CommandLineIT {
   @TempDir Path directory;
   private Script script;
@@ -23,7 +25,11 @@ class CommandLineIT {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
       findings --bogus | Unknown option: '--bogus'
       cluster | Missing required subcommand
       cluster start --config bad.yaml --data-dir data | bad.yaml:2: unknown key 'service'
@@ -44,11 +50,27 @@ class CommandLineIT {
     String agentPath = script.readOutput("agent-path").strip();
     String service = "echo $RACEPROOF_SERVICE $RACEPROOF_COLLECTORS $JAVA_TOOL_OPTIONS; exit 7";
 
-    Script.Result result = script.runCommand("run", "--service", "orders", "--collectors", "collector.invalid:1", "--", "sh", "-c", service);
+    Script.Result result =
+        script.runCommand(
+            "run",
+            "--service",
+            "orders",
+            "--collectors",
+            "collector.invalid:1",
+            "--",
+            "sh",
+            "-c",
+            service);
 
     assertThat(result.status()).isEqualTo(7);
-    assertThat(result.output()).isEqualTo("orders collector.invalid:1 \"-javaagent:" + agentPath + "\"\n");
-    ServiceEntry entry = new Installation(script.root(), directory).loadConfiguration(null).getConfiguration().services().get("orders");
+    assertThat(result.output())
+        .isEqualTo("orders collector.invalid:1 \"-javaagent:" + agentPath + "\"\n");
+    ServiceEntry entry =
+        new Installation(script.root(), directory)
+            .loadConfiguration(null)
+            .getConfiguration()
+            .services()
+            .get("orders");
     assertThat(entry.command()).containsExactly("sh", "-c", service);
   }
 }

@@ -1,5 +1,8 @@
 package io.raceproof.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
@@ -7,8 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Runs {@code bin/raceproof} with its state in a test's directory. */
 record Script(Path root, Path directory) {
   record Result(int status, String output, String errors) {}
@@ -18,8 +20,22 @@ record Script(Path root, Path directory) {
   }
 
   ProcessBuilder createProcess(String... arguments) {
-    ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(root.resolve("bin/raceproof").toString()), Stream.of(arguments)).toList()).directory(directory.toFile());
-    builder.environment().putAll(Map.of("RACEPROOF_SKIP_BUILD", "1", "RACEPROOF_HOME", directory.toString(), "RACEPROOF_JAVA_OPTS", "-Xmx384m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Stream.concat(
+                        Stream.of(root.resolve("bin/raceproof").toString()), Stream.of(arguments))
+                    .toList())
+            .directory(directory.toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "RACEPROOF_SKIP_BUILD",
+                "1",
+                "RACEPROOF_HOME",
+                directory.toString(),
+                "RACEPROOF_JAVA_OPTS",
+                "-Xmx384m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"));
     return builder;
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.server.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.config.ServiceEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,16 +11,24 @@ import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class BuildFingerprintsTest {
   @ParameterizedTest
-  @CsvSource({"java -jar app.jar, app.jar", "java -cp classes Main, classes/shop/Main.class", "java -cp a.jar:lib/* Main, lib/b.jar"})
-  void fingerprintFollowsTheContentOfCodeFiles(String command, String codeFile, @TempDir Path directory) throws IOException {
+  @CsvSource({
+    "java -jar app.jar, app.jar",
+    "java -cp classes Main, classes/shop/Main.class",
+    "java -cp a.jar:lib/* Main, lib/b.jar"
+  })
+  void fingerprintFollowsTheContentOfCodeFiles(
+      String command, String codeFile, @TempDir Path directory) throws IOException {
     Path file = directory.resolve(codeFile);
     Files.createDirectories(file.getParent());
     Files.writeString(file, "first");
-    Path configurationFile = Files.writeString(directory.resolve("raceproof.yaml"), "services: {shop: {command: '" + command + "'}}");
-    Map<String, ServiceEntry> services = ConfigurationParser.parseFile(configurationFile).configuration().services();
+    Path configurationFile =
+        Files.writeString(
+            directory.resolve("raceproof.yaml"), "services: {shop: {command: '" + command + "'}}");
+    Map<String, ServiceEntry> services =
+        ConfigurationParser.parseFile(configurationFile).configuration().services();
     BuildFingerprints builds = new BuildFingerprints();
     Map<String, Long> first = builds.computeFingerprints(services);
 

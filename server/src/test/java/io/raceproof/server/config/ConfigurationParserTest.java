@@ -1,5 +1,9 @@
 package io.raceproof.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
@@ -18,11 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class ConfigurationParserTest {
-  private static final String SAMPLE = """
+  private static final String SAMPLE =
+      """
       services:
         inventory:
           command: [java, -jar, build/inventory.jar]
@@ -49,33 +52,62 @@ class ConfigurationParserTest {
 
     ServiceEntry entry = configuration.services().get("inventory");
     assertThat(entry.command()).containsExactly("java", "-jar", "build/inventory.jar");
-    assertThat(entry.env()).isEqualTo(Map.of("REDIS_ADDR", "127.0.0.1:6379", "ZONE", "010", "DEBUG", "no"));
+    assertThat(entry.env())
+        .isEqualTo(Map.of("REDIS_ADDR", "127.0.0.1:6379", "ZONE", "010", "DEBUG", "no"));
     assertThat(entry.port()).isEqualTo(8081);
     assertThat(entry.workingDirectory()).isEqualTo(directory.toString());
-    assertThat(configuration.declarations().dependencies()).containsExactly(new Dependency(new Glob("POST"), new Glob("*/v1/charges"), Dependency.Kind.EFFECT,
-        new Dependency.IdempotencyKey(Dependency.IdempotencyKey.Location.FIELD, "orderId"), true));
-    assertThat(configuration.declarations().resources()).containsExactly(new ResourceDeclaration(new Glob("ledger:*"), ResourceDeclaration.Kind.BUSINESS));
-    assertThat(configuration.declarations().invariants()).containsExactly(new Invariant("stock_not_negative", new Glob("stock:*"), "int(value) >= 0"));
-    assertThat(configuration.suppressions()).containsExactly(new Suppression(new Glob("views:*"), "approximate by design", LocalDate.of(2027, 12, 31)));
+    assertThat(configuration.declarations().dependencies())
+        .containsExactly(
+            new Dependency(
+                new Glob("POST"),
+                new Glob("*/v1/charges"),
+                Dependency.Kind.EFFECT,
+                new Dependency.IdempotencyKey(Dependency.IdempotencyKey.Location.FIELD, "orderId"),
+                true));
+    assertThat(configuration.declarations().resources())
+        .containsExactly(
+            new ResourceDeclaration(new Glob("ledger:*"), ResourceDeclaration.Kind.BUSINESS));
+    assertThat(configuration.declarations().invariants())
+        .containsExactly(
+            new Invariant("stock_not_negative", new Glob("stock:*"), "int(value) >= 0"));
+    assertThat(configuration.suppressions())
+        .containsExactly(
+            new Suppression(
+                new Glob("views:*"), "approximate by design", LocalDate.of(2027, 12, 31)));
   }
 
   @Test
   void ordinaryVariantsGiveTheSameResult() throws IOException {
     Configuration expected = parseText(SAMPLE);
-    List<String> variants = List.of("\uFEFF" + SAMPLE.replace("\n", "\r\n"), "---\n" + SAMPLE.replace("\n", "  \n\n") + "---\n",
-        SAMPLE.replace("kind: effect", "Kind: EFFECT").replace("POST", "post").replace("idempotency_key", "idempotency-key").replace("true", "Yes"),
-        SAMPLE.replace("[java, -jar, build/inventory.jar]", "java -jar build/inventory.jar").replace("8081", "'8081'"),
-        "x-defaults: &defaults {port: 8081, command: [other]}\n" + SAMPLE.replace("port: 8081", "<<: *defaults"));
+    List<String> variants =
+        List.of(
+            "\uFEFF" + SAMPLE.replace("\n", "\r\n"),
+            "---\n" + SAMPLE.replace("\n", "  \n\n") + "---\n",
+            SAMPLE
+                .replace("kind: effect", "Kind: EFFECT")
+                .replace("POST", "post")
+                .replace("idempotency_key", "idempotency-key")
+                .replace("true", "Yes"),
+            SAMPLE
+                .replace("[java, -jar, build/inventory.jar]", "java -jar build/inventory.jar")
+                .replace("8081", "'8081'"),
+            "x-defaults: &defaults {port: 8081, command: [other]}\n"
+                + SAMPLE.replace("port: 8081", "<<: *defaults"));
     for (String variant : variants) {
       assertThat(parseText(variant)).as(variant).isEqualTo(expected);
     }
     assertThat(parseBytes(SAMPLE.getBytes(StandardCharsets.UTF_16))).isEqualTo(expected);
-    assertThat(parseText("{\n\t\"services\": {\n\t\t\"a\": {\"command\":[\"bin\\/a\"]}}}")).isEqualTo(parseText("services: {a: {command: bin/a}}"));
+    assertThat(parseText("{\n\t\"services\": {\n\t\t\"a\": {\"command\":[\"bin\\/a\"]}}}"))
+        .isEqualTo(parseText("services: {a: {command: bin/a}}"));
     assertThat(parseText("# nothing yet\n")).isEqualTo(Configuration.EMPTY);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
       port: 8081 | prot: 8081 | :5: services.inventory: unknown key 'prot'
       8081 | 80811 | :5: services.inventory.port: expected an integer from 1 to 65535, found '80811'
       port: 8081 | Env: {} | :5: services.inventory: key 'Env' repeats line 4
@@ -87,16 +119,21 @@ class ConfigurationParserTest {
       field:orderId | body:id | :9: dependencies[0].idempotency_key: expected header:NAME or field:NAME
       "ledger:*" | *ledger | a value that starts with * needs quotes
       inventory.jar] | inventory.jar | :4: invalid YAML
+      int(value) | int(valeu) | :14: invariants[0].expression:
       2027-12-31 | 01/02/2027 | :16: suppressions[0].expires: expected a date as YYYY-MM-DD
       """)
   void errorNamesTheLineAndTheCause(String original, String replacement, String message) {
-    assertThatThrownBy(() -> parseText(SAMPLE.replace(original, replacement))).isInstanceOf(IllegalArgumentException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> parseText(SAMPLE.replace(original, replacement)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(message);
   }
 
   @Test
   void rejectsOtherEncodingsAndOversizedInput() {
-    assertThatThrownBy(() -> parseBytes("# café\n".getBytes(StandardCharsets.ISO_8859_1))).hasMessageContaining("not valid UTF-8");
-    assertThatThrownBy(() -> parseText(" ".repeat(TextFiles.MAX_FILE_BYTES + 1))).hasMessageContaining("exceeds");
+    assertThatThrownBy(() -> parseBytes("# café\n".getBytes(StandardCharsets.ISO_8859_1)))
+        .hasMessageContaining("not valid UTF-8");
+    assertThatThrownBy(() -> parseText(" ".repeat(TextFiles.MAX_FILE_BYTES + 1)))
+        .hasMessageContaining("exceeds");
     assertThatThrownBy(() -> parseText("[".repeat(10_000))).hasMessageContaining("Nesting Depth");
   }
 
@@ -105,9 +142,16 @@ class ConfigurationParserTest {
     LocalCatalog catalog = new LocalCatalog(directory.resolve("catalog"));
     String value = "tab\t delete\177 next-line\205 \uD83D\uDED2";
     catalog.writeEntry("inventory", List.of("other"), Map.of(), directory);
-    catalog.writeEntry("../orders", List.of("java", "a b"), Map.of("VALUE", value, "RACEPROOF_COLLECTORS", "host:1"), directory);
+    catalog.writeEntry(
+        "../orders",
+        List.of("java", "a b"),
+        Map.of("VALUE", value, "RACEPROOF_COLLECTORS", "host:1"),
+        directory);
 
-    Map<String, ServiceEntry> services = new ConfigurationSource(Files.writeString(directory.resolve("file.yaml"), SAMPLE), catalog).getConfiguration().services();
+    Map<String, ServiceEntry> services =
+        new ConfigurationSource(Files.writeString(directory.resolve("file.yaml"), SAMPLE), catalog)
+            .getConfiguration()
+            .services();
 
     assertThat(services.get("inventory").port()).isEqualTo(8081);
     assertThat(services.get("../orders").command()).containsExactly("java", "a b");
@@ -119,6 +163,7 @@ class ConfigurationParserTest {
   }
 
   private Configuration parseBytes(byte[] bytes) throws IOException {
-    return ConfigurationParser.parseFile(Files.write(directory.resolve("raceproof.yaml"), bytes)).configuration();
+    return ConfigurationParser.parseFile(Files.write(directory.resolve("raceproof.yaml"), bytes))
+        .configuration();
   }
 }

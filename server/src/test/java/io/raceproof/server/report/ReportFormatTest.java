@@ -1,5 +1,7 @@
 package io.raceproof.server.report;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.server.testing.SampleReports;
@@ -8,9 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
 
 class ReportFormatTest {
   @Test
@@ -20,27 +21,58 @@ class ReportFormatTest {
         .contains("1     [STALE READ] GET stock:7 -> 10\n        inventory Stock.java:31\n")
         .containsPattern("3 {40,}\\[LOST WRITE] SET stock:7 8 -> OK")
         .containsPattern("Interleaved +A then B +B then A\n.*\nstock:7 +9 +7 +7")
-        .contains("Checkout.reserveItem(Checkout.java:58)", "observed", "/v1/charges (reply borrowed", "bin/raceproof replay rp-0123456789ab.bundle");
+        .contains(
+            "Checkout.reserveItem(Checkout.java:58)",
+            "observed",
+            "/v1/charges (reply borrowed",
+            "bin/raceproof replay rp-0123456789ab.bundle");
   }
 
   @Test
   void recordedDataStaysText() {
-    FindingDetail detail = SampleReports.createDetail(SampleReports.MARKUP + "\033[2J" + "\uD83D\uDED2".repeat(200));
+    FindingDetail detail =
+        SampleReports.createDetail(SampleReports.MARKUP + "\033[2J" + "\uD83D\uDED2".repeat(200));
 
-    assertThat(ReportFormat.TEXT.renderReport(detail)).doesNotContain("\033").contains("\\u001b[2J");
-    assertThat(ReportFormat.MARKDOWN.renderReport(detail)).doesNotContain("<img", "[a](b)").contains("\\[a\\](b)\\|\\`c\\`");
-    assertThat(ReportFormat.HTML.renderReport(detail)).doesNotContain("<img", "http://", "https://").containsOnlyOnce("</script>");
+    assertThat(ReportFormat.TEXT.renderReport(detail))
+        .doesNotContain("\033")
+        .contains("\\u001b[2J");
+    assertThat(ReportFormat.MARKDOWN.renderReport(detail))
+        .doesNotContain("<img", "[a](b)")
+        .contains("\\[a\\](b)\\|\\`c\\`");
+    assertThat(ReportFormat.HTML.renderReport(detail))
+        .doesNotContain("<img", "http://", "https://")
+        .containsOnlyOnce("</script>");
   }
 
   @Test
   void junitReportSeparatesFailuresFromErrors() throws Exception {
     FindingDetail detail = SampleReports.createDetail(SampleReports.MARKUP + "\0");
-    List<RerunResult> results = Stream.of(new Verdict.Confirmed(detail.proof()), new Verdict.Refuted("harmless"), new Verdict.Inconclusive("no start", ""))
-        .map(verdict -> RerunResult.of(Path.of("a.bundle"), detail.finding(), verdict, Duration.ofSeconds(1))).toList();
+    List<RerunResult> results =
+        Stream.of(
+                new Verdict.Confirmed(detail.proof()),
+                new Verdict.Refuted("harmless"),
+                new Verdict.Inconclusive("no start", ""))
+            .map(
+                verdict ->
+                    RerunResult.of(
+                        Path.of("a.bundle"), detail.finding(), verdict, Duration.ofSeconds(1)))
+            .toList();
 
-    var xml = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new ByteArrayInputStream(JunitXml.encodeResults(results)));
+    var xml =
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(new ByteArrayInputStream(JunitXml.encodeResults(results)));
 
-    assertThat(Stream.of("testcase", "failure", "error").map(name -> xml.getElementsByTagName(name).getLength())).containsExactly(3, 1, 1);
-    assertThat(xml.getElementsByTagName("failure").item(0).getAttributes().getNamedItem("message").getNodeValue()).startsWith(SampleReports.MARKUP);
+    assertThat(
+            Stream.of("testcase", "failure", "error")
+                .map(name -> xml.getElementsByTagName(name).getLength()))
+        .containsExactly(3, 1, 1);
+    assertThat(
+            xml.getElementsByTagName("failure")
+                .item(0)
+                .getAttributes()
+                .getNamedItem("message")
+                .getNodeValue())
+        .startsWith(SampleReports.MARKUP);
   }
 }

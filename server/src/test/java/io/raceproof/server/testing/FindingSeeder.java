@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+
 /** Stores findings through the control RPC, acting as a collector and a sandbox worker. */
 public final class FindingSeeder {
   private final CandidateSink sink;
@@ -18,7 +19,9 @@ public final class FindingSeeder {
   private final AtomicLong signatures = new AtomicLong();
 
   public FindingSeeder(Credentials credentials, String... controllerUrls) {
-    ControlClient control = new ControlClient(new NodeClient(credentials, TokenKind.PEER), List.of(controllerUrls), null);
+    ControlClient control =
+        new ControlClient(
+            new NodeClient(credentials, TokenKind.PEER), List.of(controllerUrls), null);
     sink = control.createProxy(CandidateSink.class, TestNode.TIMEOUT);
     queue = control.createProxy(ReplayQueue.class, TestNode.TIMEOUT);
   }

@@ -1,5 +1,6 @@
 package io.raceproof.server.testing;
 
+import io.raceproof.collector.CollectorSettings;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
@@ -19,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import io.raceproof.collector.CollectorSettings;
 
 /** A single controller in the test's process, on a free port. */
 public final class TestNode implements AutoCloseable {
@@ -33,11 +33,23 @@ public final class TestNode implements AutoCloseable {
   public TestNode(Path directory, Credentials credentials) throws IOException {
     int port = findFreePort();
     url = (credentials == null ? "http" : "https") + "://127.0.0.1:" + port;
-    configurationFile = Files.writeString(directory.resolve("raceproof.yaml"), "services: {checkout: {command: [java], owner: team-checkout}}\n");
+    configurationFile =
+        Files.writeString(
+            directory.resolve("raceproof.yaml"),
+            "services: {checkout: {command: [java], owner: team-checkout}}\n");
     Member member = new Member("node", 1, Set.of(Role.CONTROLLER), "node", url, "");
     var network = new NodeOptions.Network(InetAddress.getLoopbackAddress(), port, 0, credentials);
-    node = Node.start(new NodeOptions(member, network, List.of(new Voter("node", url)), directory.resolve("data"), CollectorSettings.DEFAULT, null),
-        new ConfigurationSource(configurationFile, new LocalCatalog(directory.resolve("catalog"))));
+    node =
+        Node.start(
+            new NodeOptions(
+                member,
+                network,
+                List.of(new Voter("node", url)),
+                directory.resolve("data"),
+                CollectorSettings.DEFAULT,
+                null),
+            new ConfigurationSource(
+                configurationFile, new LocalCatalog(directory.resolve("catalog"))));
     seeder = new FindingSeeder(credentials, url);
   }
 

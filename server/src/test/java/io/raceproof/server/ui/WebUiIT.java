@@ -1,5 +1,10 @@
 package io.raceproof.server.ui;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
+
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.server.testing.SampleReports;
 import io.raceproof.server.testing.TestNode;
@@ -14,16 +19,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 /** Drives the pages in headless Chromium. */
 class WebUiIT {
@@ -34,17 +35,35 @@ class WebUiIT {
   @BeforeAll
   static void startBrowser() throws IOException {
     node = new TestNode(directory, null);
-    ChromeOptions options = new ChromeOptions().setBinary(findProgram("chromium")).addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-        "--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server");
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--disable-dev-shm-usage",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--no-proxy-server");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver")).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
     for (int index = 0; index < FindingListPage.PAGE_SIZE; index++) {
       node.seeder.addReport("stock:" + index);
     }
     node.seeder.addReport(SampleReports.MARKUP);
-    node.seeder.addVerdict("cart:1", new Verdict.Inconclusive("the call is undeclared", "declare it"));
+    node.seeder.addVerdict(
+        "cart:1", new Verdict.Inconclusive("the call is undeclared", "declare it"));
   }
 
   @AfterAll
@@ -57,7 +76,8 @@ class WebUiIT {
 
   @AfterEach
   void pageLoadedNoResourceAndLoggedNoError() {
-    assertThat(browser.executeScript("return performance.getEntriesByType('resource').length")).isEqualTo(0L);
+    assertThat(browser.executeScript("return performance.getEntriesByType('resource').length"))
+        .isEqualTo(0L);
     assertThat(browser.manage().logs().get(LogType.BROWSER)).isEmpty();
   }
 
@@ -71,7 +91,8 @@ class WebUiIT {
     browser.findElement(By.name("text")).sendKeys("STOCK:4\n");
 
     waitForRowCount(11);
-    assertThat(listTexts("#findings tbody tr")).allMatch(row -> row.startsWith("stock:4") && row.contains("team-checkout"));
+    assertThat(listTexts("#findings tbody tr"))
+        .allMatch(row -> row.startsWith("stock:4") && row.contains("team-checkout"));
   }
 
   @Test
@@ -82,7 +103,8 @@ class WebUiIT {
     browser.findElement(By.linkText("Unproven candidates")).click();
 
     waitForRowCount(1);
-    assertThat(listTexts("main").get(0)).contains("These are not reports", "the call is undeclared. To decide it: declare it");
+    assertThat(listTexts("main").get(0))
+        .contains("These are not reports", "the call is undeclared. To decide it: declare it");
   }
 
   @Test
@@ -90,7 +112,8 @@ class WebUiIT {
     browser.get(node.url + "/?text=" + URLEncoder.encode(SampleReports.MARKUP, UTF_8));
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     browser.get(browser.findElement(By.cssSelector("#findings a")).getDomProperty("href"));
-    assertThat(listTexts(".marked strong")).containsExactly("STALE READ", "LOST WRITE", "HARMFUL WRITE");
+    assertThat(listTexts(".marked strong"))
+        .containsExactly("STALE READ", "LOST WRITE", "HARMFUL WRITE");
 
     for (String value : List.of("10", "10", "8", "9")) {
       browser.findElement(By.id("next-step")).click();
@@ -106,19 +129,30 @@ class WebUiIT {
   void coveragePageSaysThatNothingIsWatched() {
     browser.get(node.url + "/coverage");
 
-    assertThat(listTexts(".alerts li")).contains("No emitter is sending events, so nothing is being watched.");
+    assertThat(listTexts(".alerts li"))
+        .contains("No emitter is sending events, so nothing is being watched.");
   }
 
   private static void waitForRowCount(int expected) {
-    await().atMost(TestNode.TIMEOUT).untilAsserted(() -> assertThat(browser.findElements(By.cssSelector("#findings tbody tr"))).hasSize(expected));
+    await()
+        .atMost(TestNode.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(browser.findElements(By.cssSelector("#findings tbody tr")))
+                    .hasSize(expected));
   }
 
   private static List<String> listTexts(String selector) {
-    return browser.findElements(By.cssSelector(selector)).stream().map(WebElement::getText).toList();
+    return browser.findElements(By.cssSelector(selector)).stream()
+        .map(WebElement::getText)
+        .toList();
   }
 
   private static File findProgram(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1)).map(path -> new File(path, name)).filter(File::canExecute).findFirst()
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+        .map(path -> new File(path, name))
+        .filter(File::canExecute)
+        .findFirst()
         .orElseGet(() -> abort(name + " is not on PATH; bin/test installs it on Debian"));
   }
 }
