@@ -1,4 +1,11 @@
 package io.raceproof.protocol.event;
 
 /** One command's effect on one resource, with the resource's value before and after it. */
-public record Access(Resource resource, AccessType type, ValueSummary before, ValueSummary after) {}
+public record Access(Resource resource, AccessType type, ValueSummary before, ValueSummary after) {
+  public boolean isUnitIncrement() {
+    return type == AccessType.INCREMENT
+        && after.kind() == ValueSummary.Kind.NUMBER
+        && before.kind() != ValueSummary.Kind.UNKNOWN
+        && after.number() - before.number() == 1;
+  }
+}

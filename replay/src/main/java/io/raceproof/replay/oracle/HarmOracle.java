@@ -2,6 +2,7 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.StoreState;
@@ -15,6 +16,7 @@ import java.util.function.Function;
  */
 public final class HarmOracle {
   private final Declarations declarations;
+  private final List<InvariantEvaluator> invariants;
 
   /** In order of precedence, for a run that shows several harms. */
   private final List<HarmRule> rules = new ArrayList<>();
@@ -22,9 +24,8 @@ public final class HarmOracle {
   public HarmOracle(Declarations declarations) {
     this.declarations = declarations;
     rules.add(new DuplicateEffectRule());
-    declarations
-        .invariants()
-        .forEach(invariant -> rules.add(new InvariantRule(new InvariantEvaluator(invariant))));
+    invariants = declarations.invariants().stream().map(InvariantEvaluator::new).toList();
+    invariants.stream().map(InvariantRule::new).forEach(rules::add);
     rules.addAll(
         List.of(
             new DivergedCopyRule(),
@@ -60,6 +61,23 @@ public final class HarmOracle {
                     firstMasked
                         .classifyResponses(actor)
                         .equals(secondMasked.classifyResponses(actor)));
+  }
+
+  /**
+   * Whether a monotonic invariant covers a key that {@code events} write, so that a serial order
+   * can harm.
+   */
+  public boolean constrainsWriteOrder(List<Event> events) {
+    return events.stream()
+        .flatMap(event -> event.accesses().stream())
+        .filter(access -> access.type().isWrite())
+        .anyMatch(
+            access ->
+                invariants.stream()
+                    .anyMatch(
+                        each ->
+                            each.usesPrevious()
+                                && each.invariant().keys().matches(access.resource().key())));
   }
 
   /** Judges a run to which no rule applies. */

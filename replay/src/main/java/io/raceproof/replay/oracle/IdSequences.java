@@ -1,9 +1,7 @@
 package io.raceproof.replay.oracle;
 
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.replay.run.Run;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +21,7 @@ final class IdSequences {
     for (Run run : runs) {
       List<StepAccess> accesses = StepAccess.listAll(run);
       for (StepAccess access : accesses) {
-        if (!isUnitIncrement(access.access())) {
+        if (!access.access().isUnitIncrement()) {
           otherResources.add(access.getResource());
         } else if (accesses.stream().anyMatch(later -> usesAsId(later, access, inputs))) {
           sequences.add(access.getResource());
@@ -38,13 +36,6 @@ final class IdSequences {
         .filter(access -> sequences.contains(access.getResource()))
         .map(IdSequences::formatResult)
         .collect(Collectors.toSet());
-  }
-
-  private static boolean isUnitIncrement(Access access) {
-    return access.type() == AccessType.INCREMENT
-        && access.after().kind() == ValueSummary.Kind.NUMBER
-        && (access.before().kind() != ValueSummary.Kind.NUMBER
-            || access.after().number() - access.before().number() == 1);
   }
 
   private static boolean usesAsId(StepAccess write, StepAccess increment, Inputs inputs) {

@@ -74,11 +74,6 @@ public final class InvariantEvaluator {
     var unused = new InvariantEvaluator(invariant);
   }
 
-  /** Whether the expression uses {@code previous}, and so constrains the order of writes. */
-  public static boolean isMonotonic(Invariant invariant) {
-    return new InvariantEvaluator(invariant).monotonic;
-  }
-
   boolean usesPrevious() {
     return monotonic;
   }

@@ -1,13 +1,17 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.redis.RedisDelivery;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.run.RunStep;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds signs that an actor which failed in the suspect run gets another attempt after the run
@@ -33,7 +37,7 @@ final class RetryEvidence {
                     step.actorIndex() == actor
                         && step.event().kind() == EventKind.ENTRY
                         && !step.event().messages().isEmpty())
-            .map(step -> step.event().operation().target())
+            .flatMap(step -> streamQueueNames(step.event().operation()))
             .collect(Collectors.toSet());
     Predicate<RunStep> onOwnQueue =
         step ->
@@ -60,6 +64,13 @@ final class RetryEvidence {
                         && suspect.steps().stream().noneMatch(onOwnQueue)
                     ? Optional.of("it leaves its message unacknowledged")
                     : Optional.empty());
+  }
+
+  private static Stream<String> streamQueueNames(Operation delivery) {
+    return delivery.protocol() == Protocol.REDIS
+        ? RedisDelivery.fromBytes(delivery.request()).getMessages().stream()
+            .map(message -> Text.decodeBytes(message.key()))
+        : Stream.of(delivery.target());
   }
 
   private static boolean asksForRetry(MaskedRun run, int actor) {

@@ -1,7 +1,6 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.event.AccessType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -47,10 +46,7 @@ final class Transition {
         && comparison
             .suspect()
             .streamWrites(cell)
-            .allMatch(
-                write ->
-                    write.getType() == AccessType.INCREMENT
-                        && write.access().after().number() - write.access().before().number() == 1);
+            .allMatch(write -> write.access().isUnitIncrement());
   }
 
   /** Whether the two actors' gains contradict each other. */

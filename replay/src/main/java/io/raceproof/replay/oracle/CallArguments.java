@@ -1,0 +1,49 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.StoreState;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A call's path, query and body, with times, random values and allocated ids masked. */
+public record CallArguments(List<String> fields, List<String> fieldsWithoutIds) {
+  /**
+   * A generated token that {@link ValueMask} cannot trace, because the run's random values are not
+   * yet reported.
+   */
+  private static final Pattern RANDOM_TOKEN =
+      Pattern.compile("\\b(?=[0-9]*[a-f])(?=[a-f]*[0-9])[0-9a-f]{16,32}\\b");
+
+  public static CallArguments of(Event call, Set<String> allocatedIds) {
+    return new CallArguments(maskFields(call, Set.of()), maskFields(call, allocatedIds));
+  }
+
+  public boolean matches(CallArguments other) {
+    return fields.equals(other.fields) || fieldsWithoutIds.equals(other.fieldsWithoutIds);
+  }
+
+  private static List<String> maskFields(Event call, Set<String> allocatedIds) {
+    Run noRun = new Run(List.of(), List.of(), new StoreState(List.of()));
+    ValueMask mask =
+        new ValueMask(
+            noRun,
+            new Inputs(noRun.finalState(), noRun),
+            call.position().startMicros() / 1_000_000,
+            allocatedIds);
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    return Stream.concat(
+            Stream.of(request.getPath()),
+            Text.parseFields(request).stream().map(field -> field.name() + "=" + field.value()))
+        .map(
+            field ->
+                RANDOM_TOKEN
+                    .matcher(mask.maskText(field).replaceAll("<time[-+0-9]*>", "<time>"))
+                    .replaceAll("<id>"))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,117 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.http.RecordedRequest;
+import java.util.Comparator;
+import java.util.List;
+
+/** Predicates on single events and pairs of events, recorded or replayed. */
+public final class Events {
+  public static final Comparator<Event> BY_START =
+      Comparator.comparingLong(event -> event.position().startMicros());
+
+  private Events() {}
+
+  public static boolean isDelivery(Event event) {
+    return event.kind() == EventKind.ENTRY && !event.messages().isEmpty();
+  }
+
+  public static boolean isPublish(Event event) {
+    return event.kind() == EventKind.COMMAND && !event.messages().isEmpty();
+  }
+
+  public static boolean isWrite(Event event) {
+    return event.accesses().stream().anyMatch(access -> access.type().isWrite());
+  }
+
+  public static boolean shareMessage(Event first, Event second) {
+    return first.messages().stream()
+        .anyMatch(
+            link ->
+                second.messages().stream()
+                    .anyMatch(other -> other.messageId() == link.messageId()));
+  }
+
+  /** Whether the broker hands out the two events' messages in publish order. */
+  public static boolean shareQueue(Event first, Event second) {
+    return first.messages().stream()
+        .anyMatch(
+            link ->
+                link.orderingKey() != 0
+                    && second.messages().stream()
+                        .anyMatch(other -> other.orderingKey() == link.orderingKey()));
+  }
+
+  /** Whether the events access one resource and at least one of them may write it. */
+  public static boolean conflict(Event first, Event second) {
+    return first.accesses().stream()
+        .anyMatch(
+            access ->
+                second.accesses().stream()
+                    .anyMatch(
+                        other ->
+                            access.resource().overlaps(other.resource())
+                                && (access.type() != AccessType.READ
+                                    || other.type() != AccessType.READ)));
+  }
+
+  /**
+   * Whether a time of {@code first} precedes a time of {@code second} whatever their clocks'
+   * errors.
+   */
+  public static boolean isCertainlyBefore(
+      long firstMicros, Event first, long secondMicros, Event second) {
+    long uncertainty =
+        first.origin().emitterId() == second.origin().emitterId()
+            ? 0
+            : (long) first.task().clockUncertaintyMicros() + second.task().clockUncertaintyMicros();
+    return firstMicros + uncertainty < secondMicros;
+  }
+
+  /** Returns a call's method, target and generalized path. */
+  public static String describeRoute(Event call) {
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    return request.method()
+        + " "
+        + call.operation().target()
+        + KeyPattern.inferPattern(request.getPath());
+  }
+
+  public static Dependency.Kind findDependencyKind(Event call, Declarations declarations) {
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    return declarations
+        .findDependency(request.method(), call.operation().target() + request.getPath())
+        .map(Dependency::kind)
+        .orElse(Dependency.Kind.OPAQUE);
+  }
+
+  /**
+   * Returns a copy of the entry {@code template} at another position, so that it shares no random
+   * values with it.
+   */
+  public static Event moveEntry(Event template, long traceId, StepPath path) {
+    Position old = template.position();
+    return new Event(
+        template.kind(),
+        template.origin(),
+        template.site(),
+        new Position(
+            traceId,
+            new Label(path, List.of(), false),
+            old.traceStartMicros(),
+            old.startMicros(),
+            old.endMicros()),
+        template.task(),
+        template.operation(),
+        template.accesses(),
+        template.messages());
+  }
+}

@@ -1,0 +1,173 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Origin;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The entries that run in real processes; every other call is stubbed. It starts as the paths to
+ * shared state and declared effects, and grows when a stub cannot answer. Not thread-safe.
+ */
+public final class LiveSet {
+  private final Recording recording;
+  private final Predicate<String> inCatalog;
+  private final List<Event> actorEvents;
+  private final Set<EventId> entryIds = new HashSet<>();
+  private final Set<Origin> origins = new LinkedHashSet<>();
+  private final Set<String> routes = new HashSet<>();
+
+  /** {@code eventsByActor} holds the events of each actor and, last, those that belong to none. */
+  LiveSet(
+      Recording recording,
+      List<List<Event>> eventsByActor,
+      Declarations declarations,
+      Predicate<String> inCatalog) {
+    this.recording = recording;
+    this.inCatalog = inCatalog;
+    actorEvents = eventsByActor.stream().flatMap(List::stream).toList();
+    for (int actor = 0; actor < eventsByActor.size(); actor++) {
+      List<Event> others =
+          Stream.concat(
+                  eventsByActor.stream().limit(actor), eventsByActor.stream().skip(actor + 1L))
+              .flatMap(List::stream)
+              .toList();
+      for (Event event : eventsByActor.get(actor)) {
+        boolean effect =
+            event.kind() == EventKind.CALL
+                && Events.findDependencyKind(event, declarations) == Dependency.Kind.EFFECT;
+        if (others.stream().anyMatch(other -> shareKey(event, other))
+            || ((effect || Events.isPublish(event) || event.getPath().depth() == 1)
+                && canRun(event))) {
+          addPathTo(event);
+        }
+      }
+    }
+    addDependents();
+  }
+
+  public Set<Origin> getOrigins() {
+    return Set.copyOf(origins);
+  }
+
+  /** Whether the runs execute the recorded {@code event}. */
+  public boolean contains(Event event) {
+    return recording
+        .streamEnclosingEntries(event)
+        .reduce((outer, inner) -> inner)
+        .filter(entry -> entryIds.contains(entry.getId()))
+        .isPresent();
+  }
+
+  /** Whether {@code call}, recorded or replayed, goes to a real process. */
+  public boolean isForwarded(Event call) {
+    return routes.contains(Events.describeRoute(call));
+  }
+
+  /** Makes the callee of the replayed {@code call} live, and returns whether that was possible. */
+  public boolean addCallee(Event call) {
+    Optional<Event> entry =
+        findEntries(call).filter(each -> inCatalog.test(each.origin().service())).findFirst();
+    if (entry.isEmpty() || !routes.add(Events.describeRoute(call))) {
+      return false;
+    }
+    addDependents();
+    if (findLiveEntry(call).isEmpty()) {
+      origins.add(entry.get().origin());
+    }
+    return true;
+  }
+
+  /** Returns a recorded entry of a live process at the target of {@code call}. */
+  public Optional<Event> findLiveEntry(Event call) {
+    return findEntries(call).filter(entry -> origins.contains(entry.origin())).findFirst();
+  }
+
+  /**
+   * Returns the recorded entries at the target of {@code call}, those of its own trace and route
+   * first.
+   */
+  private Stream<Event> findEntries(Event call) {
+    return recording
+        .streamEvents()
+        .filter(
+            other ->
+                other.kind() == EventKind.CALL
+                    && other.operation().target().equals(call.operation().target()))
+        .sorted(
+            Comparator.comparing(
+                    (Event other) -> other.position().traceId() != call.position().traceId())
+                .thenComparing(
+                    other -> !Events.describeRoute(other).equals(Events.describeRoute(call))))
+        .flatMap(other -> recording.findCalleeEntry(other).stream());
+  }
+
+  /** Adds the callees of live routes, and whatever writes the keys that live code uses. */
+  private void addDependents() {
+    for (int previousSize = -1; previousSize != entryIds.size(); ) {
+      previousSize = entryIds.size();
+      List<Event> liveEvents = actorEvents.stream().filter(this::contains).toList();
+      liveEvents.stream()
+          .filter(event -> event.kind() == EventKind.CALL && isForwarded(event))
+          .flatMap(call -> recording.findCalleeEntry(call).stream())
+          .forEach(this::addPathTo);
+      actorEvents.stream()
+          .filter(event -> liveEvents.stream().anyMatch(live -> shareKey(event, live)))
+          .forEach(this::addPathTo);
+    }
+  }
+
+  private void addPathTo(Event event) {
+    recording
+        .streamEnclosingEntries(event)
+        .filter(entry -> entryIds.add(entry.getId()))
+        .forEach(
+            entry -> {
+              origins.add(entry.origin());
+              recording
+                  .findEvent(
+                      new EventId(
+                          entry.position().traceId(),
+                          entry.getPath().getPrefix(entry.getPath().depth() - 1)))
+                  .ifPresent(call -> routes.add(Events.describeRoute(call)));
+            });
+  }
+
+  private boolean canRun(Event event) {
+    return recording
+        .streamEnclosingEntries(event)
+        .allMatch(entry -> inCatalog.test(entry.origin().service()));
+  }
+
+  /** Fleet-wide counters and logs, which everything only adds to, would make every service live. */
+  private static boolean shareKey(Event first, Event second) {
+    return first.accesses().stream()
+        .anyMatch(
+            access ->
+                second.accesses().stream()
+                    .anyMatch(
+                        other ->
+                            access.resource().withoutField().equals(other.resource().withoutField())
+                                && !(access.type() == other.type()
+                                    && (access.type() == AccessType.READ
+                                        || access.type() == AccessType.APPEND
+                                        || (access.isUnitIncrement()
+                                            && other.isUnitIncrement())))));
+  }
+
+  void addRequired(List<Event> events) {
+    events.forEach(this::addPathTo);
+    addDependents();
+  }
+}

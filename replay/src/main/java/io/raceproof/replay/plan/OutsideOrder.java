@@ -1,0 +1,210 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.ValueSummary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The order that the world outside the sandbox may have imposed: whatever went out to it before
+ * something came in from it must do so in a suspect schedule too.
+ *
+ * <p>A stubbed service is outside even if it is watched, because it may hold a lock in memory.
+ */
+public final class OutsideOrder {
+  private final Map<EventId, List<Edge>> edgesByInput = new HashMap<>();
+  private final ReplayPlan plan;
+
+  public OutsideOrder(ReplayPlan plan) {
+    this.plan = plan;
+    for (int receiver = 0; receiver < plan.actors().size(); receiver++) {
+      for (int sender = 0; sender < plan.actors().size(); sender++) {
+        if (sender != receiver) {
+          addEdges(sender, receiver);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns what must happen before the recorded root entry starts, or the recorded call is
+   * answered.
+   */
+  public List<Edge> listEdges(Event input) {
+    return edgesByInput.getOrDefault(input.getId(), List.of());
+  }
+
+  /**
+   * Whether every access of {@code sender} must precede every conflicting access of {@code
+   * receiver}.
+   */
+  public boolean ordersAllConflicts(int sender, int receiver) {
+    List<Event> received = plan.eventsByActor().get(receiver);
+    return plan.eventsByActor().get(sender).stream()
+        .allMatch(
+            early ->
+                received.stream()
+                    .filter(late -> Events.conflict(early, late))
+                    .allMatch(
+                        late ->
+                            received.stream()
+                                .filter(input -> precedes(input, late))
+                                .flatMap(input -> listEdges(input).stream())
+                                .anyMatch(
+                                    edge -> edge.certain && precedesOutput(early, edge.output))));
+  }
+
+  private static boolean precedesOutput(Event event, Event output) {
+    return output.kind() == EventKind.ENTRY
+        ? event.position().traceId() == output.position().traceId()
+            && !event.task().detached()
+            && event.position().endMicros() <= output.position().endMicros()
+        : event.equals(output) || precedes(event, output);
+  }
+
+  private static boolean precedes(Event earlier, Event later) {
+    return earlier.position().traceId() == later.position().traceId()
+        && earlier.position().label().precedes(later.position().label())
+        && !later.position().label().unjoined().contains(earlier.getPath());
+  }
+
+  private void addEdges(int sender, int receiver) {
+    List<Event> sent =
+        plan.eventsByActor().get(sender).stream().filter(plan.liveSet()::contains).toList();
+    List<Event> received =
+        plan.eventsByActor().get(receiver).stream().filter(plan.liveSet()::contains).toList();
+    for (Event input : received) {
+      boolean reply = isOutsideCall(input) && input.operation().completion() == Completion.REPLIED;
+      if (!reply && !plan.actors().roots().contains(input)) {
+        continue;
+      }
+      Event cause = reply ? input : findOutsideCause(input);
+      long inputMicros = reply ? input.position().endMicros() : cause.position().traceStartMicros();
+      for (Event output : sent) {
+        boolean brokerOrdered =
+            !reply
+                && (plan.recording().findPublish(input).equals(Optional.of(output))
+                    || isDeliveredBefore(output, input));
+        if (!brokerOrdered
+            && (!isOutput(output)
+                || Events.isCertainlyBefore(inputMicros, cause, getOutputMicros(output), output))) {
+          continue;
+        }
+        if (brokerOrdered || !isDisproved(output, sent, input, received)) {
+          long doneMicros =
+              output.kind() == EventKind.COMMAND
+                  ? output.position().endMicros()
+                  : getOutputMicros(output);
+          edgesByInput
+              .computeIfAbsent(input.getId(), id -> new ArrayList<>())
+              .add(
+                  new Edge(
+                      sender,
+                      output,
+                      brokerOrdered
+                          || Events.isCertainlyBefore(doneMicros, output, inputMicros, cause)));
+        }
+      }
+    }
+  }
+
+  private boolean isDeliveredBefore(Event first, Event second) {
+    return Events.isDelivery(first)
+        && Events.shareQueue(first, second)
+        && Events.BY_START
+                .thenComparing(event -> event.position().traceId())
+                .compare(findOutsideCause(first), findOutsideCause(second))
+            < 0;
+  }
+
+  /**
+   * A watched publisher's message comes from outside only as far as that publisher's request did.
+   */
+  private Event findOutsideCause(Event root) {
+    return plan.recording().findPublish(root).orElse(root);
+  }
+
+  /**
+   * Whether a read after {@code input} saw the value from before a write that precedes {@code
+   * output}.
+   */
+  private static boolean isDisproved(
+      Event output, List<Event> sent, Event input, List<Event> received) {
+    return sent.stream()
+        .filter(write -> precedesOutput(write, output))
+        .flatMap(
+            write ->
+                write.accesses().stream()
+                    .filter(
+                        access ->
+                            access.type().isWrite()
+                                && access.after().kind() != ValueSummary.Kind.UNKNOWN)
+                    .flatMap(
+                        written ->
+                            sent.stream()
+                                .filter(event -> event.equals(write) || precedes(event, write))
+                                .flatMap(event -> event.accesses().stream())
+                                .filter(
+                                    seen ->
+                                        seen.resource().equals(written.resource())
+                                            && seen.before().kind() != ValueSummary.Kind.UNKNOWN
+                                            && !restoresValue(sent, seen))))
+        .anyMatch(
+            seen ->
+                received.stream()
+                    .filter(read -> precedes(input, read))
+                    .flatMap(read -> read.accesses().stream())
+                    .anyMatch(
+                        read ->
+                            read.resource().equals(seen.resource())
+                                && read.before().equals(seen.before())));
+  }
+
+  /** A lock is absent both before and after its holder runs, so seeing it absent proves nothing. */
+  private static boolean restoresValue(List<Event> events, Access seen) {
+    return events.stream()
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(
+            write ->
+                write.type().isWrite()
+                    && write.resource().overlaps(seen.resource())
+                    && (write.after().equals(seen.before())
+                        || write.after().kind() == ValueSummary.Kind.UNKNOWN));
+  }
+
+  private boolean isOutput(Event event) {
+    return switch (event.kind()) {
+      case ENTRY -> event.getPath().depth() == 1 && !event.operation().response().isEmpty();
+      case CALL -> isOutsideCall(event);
+      case COMMAND -> Events.isPublish(event) || Events.isWrite(event);
+      case VALUES, JOIN -> false;
+    };
+  }
+
+  private static long getOutputMicros(Event output) {
+    return output.kind() == EventKind.ENTRY
+        ? output.position().endMicros()
+        : output.position().startMicros();
+  }
+
+  private boolean isOutsideCall(Event event) {
+    return event.kind() == EventKind.CALL
+        && !plan.liveSet().isForwarded(event)
+        && Events.findDependencyKind(event, plan.declarations()) != Dependency.Kind.QUERY;
+  }
+
+  /**
+   * An output of the actor {@code sender} that must come first.
+   *
+   * @param certain false if only clock uncertainty allows that it came first in production
+   */
+  public record Edge(int sender, Event output, boolean certain) {}
+}

@@ -1,0 +1,212 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.analysis.trace.TraceOrder;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Witness;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.SandboxException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Derives the actors of a replay, and their issue order, from a witness's traces. */
+public final class Planner {
+  private static final int MAX_THIRD_ACTOR_COUNT = 2;
+
+  private final Witness witness;
+  private final Recording recording;
+  private final Declarations declarations;
+  private final Predicate<String> inCatalog;
+  private final Event first;
+  private final Event second;
+
+  public Planner(Candidate candidate, Declarations declarations, Predicate<String> inCatalog) {
+    this.declarations = declarations;
+    this.inCatalog = inCatalog;
+    witness = candidate.witness();
+    recording = new Recording(candidate.traces());
+    first = requireEvent(witness.first());
+    second = requireEvent(witness.second());
+  }
+
+  /** Plans the two conflicting actors, or returns nothing if their trace orders the accesses. */
+  public Optional<ReplayPlan> planPair() {
+    if (first.position().traceId() != second.position().traceId()) {
+      return Optional.of(createPlan(new ActorSet.Traces(listRoots())));
+    }
+    List<Label> labels =
+        Stream.of(first, second)
+            .map(event -> event.position().label())
+            .sorted(Comparator.comparing(Label::path))
+            .toList();
+    Label earlier = labels.get(0);
+    Label later = labels.get(1);
+    if (earlier.equals(later)
+        || new TraceOrder(recording.getTrace(first.position().traceId()))
+            .precedes(earlier, later)) {
+      return Optional.empty();
+    }
+    int divergenceDepth =
+        (int)
+            IntStream.range(0, earlier.path().depth())
+                .takeWhile(depth -> later.path().isInside(earlier.path().getPrefix(depth)))
+                .count();
+    int branchDepth =
+        later.unjoined().stream()
+            .filter(earlier.path()::isInside)
+            .mapToInt(StepPath::depth)
+            .max()
+            .orElse(0);
+    return Optional.of(
+        createPlan(
+            new ActorSet.Branches(
+                getRoot(first), earlier.path().getPrefix(Math.max(divergenceDepth, branchDepth)))));
+  }
+
+  /**
+   * Plans the pair with each related trace that wrote the contested key while both were running.
+   */
+  public List<ReplayPlan> planTriples() {
+    if (first.position().traceId() == second.position().traceId()) {
+      return List.of();
+    }
+    List<Event> roots = listRoots();
+    return witness.relatedTraceIds().stream()
+        .map(recording::getTrace)
+        .filter(
+            trace ->
+                trace.events().stream()
+                    .anyMatch(
+                        event ->
+                            event.accesses().stream()
+                                    .anyMatch(
+                                        access ->
+                                            access.type().isWrite()
+                                                && access.resource().hashKey() == witness.keyHash())
+                                && event.position().endMicros()
+                                    > roots.get(1).position().startMicros()
+                                && event.position().traceStartMicros() < witness.endMicros()))
+        .flatMap(trace -> trace.findRootEntry().stream())
+        .filter(root -> !roots.contains(root))
+        .limit(MAX_THIRD_ACTOR_COUNT)
+        .map(third -> createPlan(new ActorSet.Traces(List.of(roots.get(0), roots.get(1), third))))
+        .toList();
+  }
+
+  private List<Event> listRoots() {
+    List<Event> roots =
+        Stream.of(first, second).map(this::getRoot).sorted(Events.BY_START).toList();
+    return isIssuedBefore(roots.get(1), roots.get(0)) ? List.of(roots.get(1), roots.get(0)) : roots;
+  }
+
+  private ReplayPlan createPlan(ActorSet actors) {
+    List<List<Event>> eventsByActor =
+        Stream.<List<Event>>generate(ArrayList::new).limit(actors.size() + 1L).toList();
+    Set<Long> assignedTraceIds =
+        actors.roots().stream()
+            .map(root -> root.position().traceId())
+            .collect(Collectors.toCollection(HashSet::new));
+    for (int rootIndex = 0; rootIndex < actors.roots().size(); rootIndex++) {
+      for (Event event :
+          recording.getTrace(actors.roots().get(rootIndex).position().traceId()).events()) {
+        int actor = actors.findActor(rootIndex, event.position().label());
+        addWithDeliveries(
+            event,
+            eventsByActor.get(actor == RunStep.SHARED_ACTOR ? actors.size() : actor),
+            assignedTraceIds);
+      }
+    }
+    LiveSet liveSet = new LiveSet(recording, eventsByActor, declarations, inCatalog);
+    liveSet.addRequired(List.of(first, second));
+    boolean ordered =
+        actors.roots().size() == 2 && isIssuedBefore(actors.roots().get(0), actors.roots().get(1));
+    return new ReplayPlan(
+        recording,
+        declarations,
+        actors,
+        eventsByActor,
+        liveSet,
+        ordered ? List.of(0, 1) : List.of());
+  }
+
+  private void addWithDeliveries(Event event, List<Event> events, Set<Long> assignedTraceIds) {
+    events.add(event);
+    if (!Events.isPublish(event)) {
+      return;
+    }
+    for (Event delivery : recording.listDeliveries(event)) {
+      if (assignedTraceIds.add(delivery.position().traceId())) {
+        recording
+            .getTrace(delivery.position().traceId())
+            .events()
+            .forEach(each -> addWithDeliveries(each, events, assignedTraceIds));
+      }
+    }
+  }
+
+  /**
+   * Whether the work that the root entry {@code earlier} starts was issued before that of {@code
+   * later}.
+   */
+  private boolean isIssuedBefore(Event earlier, Event later) {
+    Optional<Event> earlierPublish = recording.findPublish(earlier);
+    Optional<Event> laterPublish = recording.findPublish(later);
+    if (laterPublish
+        .filter(publish -> publish.position().traceId() == earlier.position().traceId())
+        .isPresent()) {
+      return true;
+    }
+    if (earlierPublish.isPresent()
+        && laterPublish.isPresent()
+        && earlierPublish.get().position().traceId() == laterPublish.get().position().traceId()) {
+      return earlierPublish
+          .get()
+          .position()
+          .label()
+          .precedes(laterPublish.get().position().label());
+    }
+    if (earlierPublish.isEmpty() && laterPublish.isEmpty() && Events.shareQueue(earlier, later)) {
+      // The publisher is unwatched, so the queue's order is the only record of the issue order.
+      return !Events.shareMessage(earlier, later)
+          && Events.isCertainlyBefore(
+              earlier.position().startMicros(), earlier, later.position().startMicros(), later);
+    }
+    Event answered = earlierPublish.flatMap(this::findRoot).orElse(earlier);
+    Event next = laterPublish.flatMap(this::findRoot).orElse(later);
+    return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
+        && answered.position().endMicros() <= next.position().startMicros();
+  }
+
+  private Optional<Event> findRoot(Event event) {
+    return recording.getTrace(event.position().traceId()).findRootEntry();
+  }
+
+  private Event getRoot(Event event) {
+    return requireEvent(new EventId(event.position().traceId(), StepPath.of(0)));
+  }
+
+  private Event requireEvent(EventId id) {
+    return recording
+        .findEvent(id)
+        .orElseThrow(
+            () ->
+                new SandboxException(
+                    "The candidate's traces lack step "
+                        + id.path()
+                        + " of trace "
+                        + Long.toHexString(id.traceId()),
+                    "none: a later occurrence decides it"));
+  }
+}

@@ -1,0 +1,106 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.analysis.trace.TraceBodies;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Trace;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A candidate's traces with whole bodies, and the links between their events. Immutable. */
+public final class Recording {
+  private final Map<Long, Trace> tracesById = new LinkedHashMap<>();
+  private final Map<EventId, Event> eventsById = new LinkedHashMap<>();
+  private final Map<EventId, Event> publishesByDelivery = new HashMap<>();
+
+  public Recording(List<Trace> traces) {
+    traces.stream()
+        .map(TraceBodies::fillBodies)
+        .forEach(
+            trace -> {
+              tracesById.put(trace.traceId(), trace);
+              trace.events().forEach(event -> eventsById.put(event.getId(), event));
+            });
+    // Equal messages have equal ids, so a delivery belongs to the latest publish before it.
+    streamEvents()
+        .filter(Events::isDelivery)
+        .forEach(
+            delivery ->
+                streamEvents()
+                    .filter(
+                        publish ->
+                            Events.isPublish(publish)
+                                && Events.shareMessage(publish, delivery)
+                                && !Events.isCertainlyBefore(
+                                    delivery.position().startMicros(),
+                                    delivery,
+                                    publish.position().startMicros(),
+                                    publish))
+                    .max(Events.BY_START)
+                    .ifPresent(publish -> publishesByDelivery.put(delivery.getId(), publish)));
+  }
+
+  public List<Trace> listTraces() {
+    return List.copyOf(tracesById.values());
+  }
+
+  public Trace getTrace(long traceId) {
+    return tracesById.getOrDefault(traceId, new Trace(traceId, List.of()));
+  }
+
+  public Stream<Event> streamEvents() {
+    return eventsById.values().stream();
+  }
+
+  public Optional<Event> findEvent(EventId id) {
+    return Optional.ofNullable(eventsById.get(id));
+  }
+
+  public Optional<Event> findCalleeEntry(Event call) {
+    return findEvent(new EventId(call.position().traceId(), call.getPath().appendStep(0)));
+  }
+
+  public Optional<Event> findPublish(Event delivery) {
+    return Optional.ofNullable(publishesByDelivery.get(delivery.getId()));
+  }
+
+  /** Returns the deliveries of the messages of {@code publish}, earliest first. */
+  public List<Event> listDeliveries(Event publish) {
+    return streamEvents()
+        .filter(
+            delivery ->
+                Events.isDelivery(delivery)
+                    && Events.shareMessage(publish, delivery)
+                    && (delivery.messages().size() > 1
+                        || findPublish(delivery).equals(Optional.of(publish))))
+        .sorted(Events.BY_START)
+        .toList();
+  }
+
+  /** Returns the events of the callee of {@code call}, at any depth. */
+  public Stream<Event> streamDescendants(Event call) {
+    return getTrace(call.position().traceId()).events().stream()
+        .filter(event -> event.getPath().isInside(call.getPath()));
+  }
+
+  /**
+   * Returns the entries on the way from the root to {@code event}, including {@code event} itself.
+   */
+  public Stream<Event> streamEnclosingEntries(Event event) {
+    return IntStream.range(0, event.getPath().depth())
+        .mapToObj(
+            depth ->
+                findEvent(
+                    new EventId(
+                        event.position().traceId(),
+                        event.getPath().getPrefix(depth).appendStep(0))))
+        .flatMap(Optional::stream)
+        .filter(entry -> entry.kind() == EventKind.ENTRY);
+  }
+}

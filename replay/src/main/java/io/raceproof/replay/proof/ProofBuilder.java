@@ -1,0 +1,246 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.Actor;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.Outcome;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.finding.StubbedCall;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.replay.oracle.Judgment;
+import io.raceproof.replay.plan.ActorSet;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Describes a harmful experiment for a reader. */
+final class ProofBuilder {
+  private static final int MAX_STATE_KEY_COUNT = 12;
+
+  private final RunContext context;
+  private final Experiment experiment;
+  private final Judgment.Harmful harm;
+  private final RunResult suspect;
+
+  /** {@code suspect} is the experiment's suspect run, with its state after each step. */
+  ProofBuilder(
+      RunContext context, Experiment experiment, Judgment.Harmful harm, RunResult suspect) {
+    this.context = context;
+    this.experiment = experiment;
+    this.harm = harm;
+    this.suspect = suspect;
+  }
+
+  Proof build() {
+    ReplayPlan plan = context.plan();
+    boolean onlyIssueOrder =
+        harm.diagnosis().harm() == Harm.ORDER_VIOLATION && !plan.issueOrder().isEmpty();
+    List<Run> references =
+        experiment.serialRuns().stream()
+            .filter(
+                run ->
+                    onlyIssueOrder
+                        ? run.actorOrder().equals(plan.issueOrder())
+                        : run.actorOrder().size() == plan.actors().size())
+            .toList();
+    List<String> keys = listDistinguishingKeys(references);
+    return new Proof(
+        harm.diagnosis(),
+        wasObserved() ? Evidence.OBSERVED : Evidence.PREDICTED,
+        plan.listActors().stream().map(this::describeActor).toList(),
+        describeSchedule(),
+        describeOutcome("Interleaved", suspect.run(), keys),
+        references.stream()
+            .map(
+                run ->
+                    describeOutcome(
+                        run.actorOrder().stream()
+                            .map(StepText::formatActor)
+                            .collect(Collectors.joining(" then ")),
+                        run,
+                        keys))
+            .toList(),
+        plan.liveSet().getOrigins().stream().sorted(Comparator.comparing(Origin::service)).toList(),
+        streamStubbedCalls(suspect.run())
+            .map(
+                step ->
+                    new StubbedCall(
+                        Events.describeRoute(step.event()),
+                        step.execution() == RunStep.Execution.BORROWED))
+            .distinct()
+            .toList());
+  }
+
+  private Actor describeActor(int actor) {
+    ActorSet actors = context.plan().actors();
+    boolean branch = actors instanceof ActorSet.Branches;
+    Event root = actors.roots().get(branch ? 0 : actor);
+    String w3cTraceId =
+        root.operation().protocol() != Protocol.HTTP
+            ? null
+            : HttpHeader.findValue(
+                    RecordedRequest.decode(root.operation().request()).headers(), "traceparent")
+                .filter(header -> header.matches("\\p{XDigit}{2}-\\p{XDigit}{32}-.*"))
+                .map(header -> header.substring(3, 35))
+                .orElse(null);
+    return new Actor(
+        StepText.formatActor(actor),
+        root.origin().service(),
+        (branch ? "a branch of " : "") + StepText.describeOperation(root),
+        root.position().traceId(),
+        w3cTraceId);
+  }
+
+  /** Lists the marked steps, and the other commands on the affected keys. */
+  private List<ScheduleStep> describeSchedule() {
+    List<RunStep> steps = suspect.run().steps();
+    List<ScheduleStep> schedule = new ArrayList<>();
+    for (int index = 0; index < steps.size(); index++) {
+      RunStep step = steps.get(index);
+      boolean relevant =
+          harm.marks().containsKey(index)
+              || (step.event().kind() == EventKind.COMMAND
+                  && (Events.isPublish(step.event())
+                      || steps.stream()
+                          .anyMatch(
+                              other ->
+                                  other.actorIndex() != step.actorIndex()
+                                      && Events.conflict(step.event(), other.event()))));
+      if (relevant && step.actorIndex() != RunStep.SHARED_ACTOR) {
+        schedule.add(
+            new ScheduleStep(
+                step.actorIndex(),
+                step.stepKey(),
+                step.event().site(),
+                StepText.describeOperation(step.event()),
+                StepText.describeResult(step.event()),
+                harm.marks().getOrDefault(index, ScheduleStep.Mark.NONE),
+                describeState(
+                    suspect.statesAfterSteps().get(index), harm.diagnosis().resources())));
+      }
+    }
+    return schedule;
+  }
+
+  /**
+   * Whether production performed the marked steps, and nothing shows that it ordered them
+   * otherwise.
+   */
+  private boolean wasObserved() {
+    List<Optional<Event>> recorded =
+        harm.marks().keySet().stream()
+            .sorted()
+            .map(
+                index ->
+                    context.counterparts().findRecorded(suspect.run().steps().get(index).stepKey()))
+            .toList();
+    if (recorded.stream().anyMatch(Optional::isEmpty)) {
+      return false;
+    }
+    List<Event> events = recorded.stream().map(Optional::orElseThrow).toList();
+    // Which of two stale writers wins makes no difference to a lost update or a stale check.
+    boolean writeOrderMatters =
+        harm.diagnosis().harm() == Harm.ORDER_VIOLATION
+            || harm.diagnosis().harm() == Harm.DIVERGED_COPY;
+    return IntStream.range(0, events.size())
+        .allMatch(
+            index ->
+                events.stream()
+                    .skip(index + 1L)
+                    .filter(
+                        later ->
+                            Events.conflict(events.get(index), later)
+                                && (writeOrderMatters
+                                    || !Events.isWrite(events.get(index))
+                                    || !Events.isWrite(later)))
+                    .noneMatch(
+                        later ->
+                            later.position().endMicros()
+                                < events.get(index).position().startMicros()));
+  }
+
+  private List<String> listDistinguishingKeys(List<Run> references) {
+    StoreState actual = suspect.run().finalState();
+    Stream<String> differing =
+        references.stream()
+            .map(Run::finalState)
+            .flatMap(
+                expected ->
+                    Stream.concat(expected.entries().stream(), actual.entries().stream())
+                        .map(StoreState.Entry::key)
+                        .filter(key -> !expected.findValue(key).equals(actual.findValue(key))))
+            .map(Resource::key);
+    return Stream.concat(harm.diagnosis().resources().stream(), differing)
+        .distinct()
+        .limit(MAX_STATE_KEY_COUNT)
+        .toList();
+  }
+
+  private Outcome describeOutcome(String name, Run run, List<String> keys) {
+    return new Outcome(
+        name,
+        describeState(run.finalState(), keys),
+        streamStubbedCalls(run)
+            .map(RunStep::event)
+            .filter(
+                call ->
+                    Events.findDependencyKind(call, context.plan().declarations())
+                        == Dependency.Kind.EFFECT)
+            .map(StepText::describeOperation)
+            .toList(),
+        run.steps().stream()
+            .filter(
+                step ->
+                    step.execution() == RunStep.Execution.INJECTED
+                        && !step.event().operation().response().isEmpty())
+            .sorted(Comparator.comparingInt(RunStep::actorIndex))
+            .map(
+                step ->
+                    StepText.formatActor(step.actorIndex())
+                        + ": "
+                        + StepText.describeResult(step.event()))
+            .toList());
+  }
+
+  private static List<Outcome.StoreValue> describeState(StoreState state, List<String> keys) {
+    return keys.stream()
+        .map(
+            key ->
+                new Outcome.StoreValue(
+                    key,
+                    state.entries().stream()
+                        .filter(entry -> entry.key().key().equals(key))
+                        .findFirst()
+                        .map(entry -> StepText.abbreviateText(entry.value().toDisplayText()))
+                        .orElse(null)))
+        .toList();
+  }
+
+  private static Stream<RunStep> streamStubbedCalls(Run run) {
+    return run.steps().stream()
+        .filter(
+            step ->
+                step.event().kind() == EventKind.CALL
+                    && step.execution() != RunStep.Execution.LIVE);
+  }
+}

@@ -1,0 +1,119 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.oracle.HarmOracle;
+import io.raceproof.replay.plan.OutsideOrder;
+import io.raceproof.replay.plan.Planner;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.Testbed;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.store.StoreSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Turns a candidate or a bundle into a verdict by running the services' real builds. Not
+ * thread-safe.
+ */
+public final class Prover {
+  private final Testbed testbed;
+  private final StoreSet stores;
+  private final Declarations declarations;
+  private final HarmOracle oracle;
+
+  public Prover(Testbed testbed, StoreSet stores, Declarations declarations) {
+    this.testbed = testbed;
+    this.stores = stores;
+    this.declarations = declarations;
+    oracle = new HarmOracle(declarations);
+  }
+
+  public Verdict proveCandidate(Candidate candidate) {
+    if (!candidate.missingEvidence().isEmpty()) {
+      return new Verdict.Inconclusive(
+          "The candidate is incomplete", "none: a later occurrence decides it");
+    }
+    return prove(candidate, true, candidate.witness().anomaly() != Anomaly.NONE);
+  }
+
+  /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
+  public Verdict rerunBundle(Bundle bundle) {
+    return prove(bundle.candidate(), false, bundle.proof().actors().size() > 2);
+  }
+
+  private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
+    try {
+      Planner planner = new Planner(candidate, declarations, testbed::canStartService);
+      Optional<ReplayPlan> pair = planner.planPair();
+      if (pair.isEmpty() || isOrderedFromOutside(pair.get())) {
+        return new Verdict.Ordered("A causal chain separates the accesses");
+      }
+      Exploration.Options options =
+          new Exploration.Options(candidate.patternUsages(), recordedBuild, false);
+      Verdict verdict = explorePlan(pair.get(), options);
+      for (ReplayPlan triple :
+          withThirdActor && !(verdict instanceof Verdict.Confirmed)
+              ? planner.planTriples()
+              : List.<ReplayPlan>of()) {
+        if (explorePlan(triple, options) instanceof Verdict.Confirmed confirmed) {
+          return confirmed;
+        }
+      }
+      return verdict;
+    } catch (SandboxException e) {
+      return e.toVerdict();
+    }
+  }
+
+  private boolean isOrderedFromOutside(ReplayPlan plan) {
+    OutsideOrder order = new OutsideOrder(plan);
+    return (order.ordersAllConflicts(0, 1) || order.ordersAllConflicts(1, 0))
+        && !oracle.constrainsWriteOrder(plan.eventsByActor().get(0));
+  }
+
+  private Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
+    try {
+      for (Origin origin : plan.liveSet().getOrigins()) {
+        if (!testbed.canStartService(origin.service())) {
+          throw new SandboxException(
+              "The catalog has no entry for service " + origin.service(),
+              "services: {" + origin.service() + ": {command: [java, -jar, FILE]}}");
+        }
+      }
+      RunContext context = RunContext.start(testbed, stores, plan);
+      for (Origin origin :
+          options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
+        if (!testbed.getBuildDigest(origin).equals(origin.buildDigest())) {
+          throw new SandboxException(
+              "The catalog's build of "
+                  + origin.service()
+                  + " has digest "
+                  + testbed.getBuildDigest(origin)
+                  + ", but production ran "
+                  + origin.buildDigest(),
+              "point services." + origin.service() + ".command at the deployed build");
+        }
+      }
+      return new Exploration(context, oracle, options).explore();
+    } catch (LiveSetGrewException e) {
+      return explorePlan(plan, options);
+    } catch (Exploration.StateLeakException e) {
+      return explorePlan(
+          plan, new Exploration.Options(options.patternUsages(), options.recordedBuild(), true));
+    } catch (SandboxException e) {
+      return e.toVerdict();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

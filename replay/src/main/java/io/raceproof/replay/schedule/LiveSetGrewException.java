@@ -1,0 +1,10 @@
+package io.raceproof.replay.schedule;
+
+/** A stub could not answer, and its callee is now live: all runs of the plan must start again. */
+public final class LiveSetGrewException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  LiveSetGrewException(String route) {
+    super(route + " needs its real callee");
+  }
+}

@@ -1,0 +1,23 @@
+package io.raceproof.replay.schedule;
+
+import java.io.IOException;
+
+/** Something that the scheduler can let one actor do next. */
+record Move(int actor, Readiness readiness, Action action) {
+  /** In order of preference. */
+  enum Readiness {
+    READY,
+    /** A sleep, which ends once its actor has nothing else to do. */
+    SLEEPING,
+    /** A retry that cannot succeed before another actor moves, or a poll of an empty queue. */
+    FUTILE,
+    /** Held back only by an order that clock uncertainty leaves possible. */
+    POSSIBLY_ORDERED,
+    /** Held back by the order of production. */
+    ORDERED
+  }
+
+  interface Action {
+    void perform() throws IOException;
+  }
+}

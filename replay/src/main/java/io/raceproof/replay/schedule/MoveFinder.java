@@ -1,0 +1,321 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.Gate;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.Testbed;
+import io.raceproof.replay.store.Expiry;
+import io.raceproof.replay.store.StoreSet;
+import io.raceproof.replay.stub.StubReplies;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists what can happen next in one run, and how to make it happen. Not thread-safe. */
+final class MoveFinder {
+  private final RunContext context;
+  private final Testbed testbed;
+  private final ReplayPlan plan;
+  private final Schedule schedule;
+  private final RunLog log;
+  private final Deliveries deliveries;
+  private final Map<Integer, Event> unstartedRoots = new LinkedHashMap<>();
+  private final List<Expiry> expiries;
+  private Verdict.@Nullable Inconclusive doubt;
+
+  MoveFinder(RunContext context, Schedule schedule, RunLog log) {
+    this.context = context;
+    this.schedule = schedule;
+    this.log = log;
+    testbed = context.testbed();
+    plan = context.plan();
+    deliveries = new Deliveries(context, log, schedule.actorOrder());
+    expiries = new ArrayList<>(StoreSet.findExpiries(plan.recording().listTraces()));
+    for (int rootIndex = 0; rootIndex < plan.actors().roots().size(); rootIndex++) {
+      int actor = plan.actors().getRootActor(rootIndex);
+      Event root = plan.actors().roots().get(rootIndex);
+      if (!isActive(actor) || plan.findPublisher(actor).filter(this::isActive).isPresent()) {
+        continue;
+      }
+      if (Events.isDelivery(root)) {
+        deliveries.addRecorded(actor, root);
+      } else {
+        unstartedRoots.put(actor, root);
+      }
+    }
+  }
+
+  Verdict.@Nullable Inconclusive getDoubt() {
+    return doubt == null && deliveries.hasUndeliveredRoot()
+        ? new Verdict.Inconclusive(
+            "No consumer in the sandbox polled for a recorded message",
+            "check that the catalog entry starts the service's consumers")
+        : doubt;
+  }
+
+  /** Logs the events that the previous move completed. */
+  void collectEvents() {
+    for (Event event : testbed.takeCompletedEvents()) {
+      RunStep step = log.addCompletion(event);
+      if (Events.isPublish(event)) {
+        deliveries.addPublished(step);
+      }
+    }
+  }
+
+  /**
+   * Returns the active actors' moves. Those of one actor are in path order, which does not depend
+   * on timing.
+   */
+  List<Move> listMoves() throws IOException {
+    List<Gate> gates =
+        testbed.listGates().stream().sorted(Comparator.comparing(MoveFinder::getPath)).toList();
+    List<Move> moves = new ArrayList<>();
+    unstartedRoots.forEach(
+        (actor, root) ->
+            moves.add(
+                new Move(
+                    actor,
+                    checkOutsideOrder(root),
+                    () -> {
+                      unstartedRoots.remove(actor);
+                      testbed.injectEntry(root);
+                    })));
+    for (Gate gate : gates) {
+      if (gate instanceof Gate.Command command && isActive(log.findActor(command.event()))) {
+        Event event = command.event();
+        boolean futile =
+            log.isSpinning(event)
+                || !context.stores().getStore(event.operation()).canProceed(event.operation());
+        moves.add(
+            new Move(
+                log.findActor(event),
+                futile ? Move.Readiness.FUTILE : Move.Readiness.READY,
+                () -> releaseCommand(command)));
+      } else if (gate instanceof Gate.Call call && isActive(log.findActor(call.event()))) {
+        moves.add(createCallMove(call));
+      } else if (gate instanceof Gate.Timer timer
+          && isActive(log.findActor(timer))
+          && (timer.kind() == Gate.Timer.Kind.SLEEP || expiredInProduction(timer))) {
+        moves.add(
+            new Move(
+                log.findActor(timer),
+                timer.kind() == Gate.Timer.Kind.SLEEP
+                    ? Move.Readiness.SLEEPING
+                    : Move.Readiness.READY,
+                () -> testbed.releaseGate(timer)));
+      }
+    }
+    moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
+    return moves;
+  }
+
+  private boolean isActive(int actor) {
+    return actor == RunStep.SHARED_ACTOR || schedule.actorOrder().contains(actor);
+  }
+
+  private void releaseCommand(Gate.Command gate) throws IOException {
+    Event command = gate.event();
+    Optional<Event> recorded = context.counterparts().findRecorded(log.peekKey(command));
+    if (schedule.mode() == Schedule.Mode.FIDELITY && recorded.isPresent()) {
+      context.stores().getStore(recorded.get().operation()).restoreObservedValues(recorded.get());
+    }
+    for (Expiry expiry : List.copyOf(expiries)) {
+      boolean observer =
+          plan.recording()
+              .findEvent(expiry.observedBy())
+              .filter(
+                  event ->
+                      event.position().traceId() == command.position().traceId()
+                          && StepKeys.describeSite(0, event)
+                              .equals(StepKeys.describeSite(0, command)))
+              .isPresent();
+      if (observer
+          && plan.recording()
+              .findEvent(expiry.setBy())
+              .filter(event -> log.hasPerformed(context.counterparts().getStepKey(event)))
+              .isPresent()) {
+        context.stores().fireExpiry(expiry.key());
+        expiries.remove(expiry);
+      }
+    }
+    log.addRelease(command, RunStep.Execution.LIVE);
+    testbed.releaseGate(gate);
+  }
+
+  private Move createCallMove(Gate.Call gate) {
+    Event call = gate.event();
+    int actor = log.findActor(call);
+    Optional<Event> counterpart = context.counterparts().findRecorded(log.peekKey(call));
+    if (plan.liveSet().isForwarded(call)) {
+      return new Move(
+          actor,
+          log.isSpinning(call) ? Move.Readiness.FUTILE : Move.Readiness.READY,
+          () -> forwardCall(gate, counterpart));
+    }
+    Optional<StubReplies.Reply> reply =
+        StubReplies.findReply(
+            plan,
+            call,
+            counterpart,
+            StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
+    if (reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call)) {
+      throw new LiveSetGrewException(Events.describeRoute(call));
+    }
+    StubReplies.Reply found =
+        reply.orElseThrow(
+            () ->
+                new SandboxException(
+                    "The recording has no reply to "
+                        + Events.describeRoute(call)
+                        + " with the arguments that "
+                        + call.origin().service()
+                        + " sends in this schedule",
+                    "add the callee to services, or wait for an occurrence in which production takes this path"));
+    return new Move(
+        actor,
+        checkOutsideOrder(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
+        () -> answerCall(gate, found));
+  }
+
+  private void forwardCall(Gate.Call gate, Optional<Event> counterpart) {
+    Event call = gate.event();
+    log.addRelease(call, RunStep.Execution.LIVE);
+    testbed.forwardCall(
+        gate,
+        counterpart
+            .flatMap(plan.recording()::findCalleeEntry)
+            .orElseGet(
+                () ->
+                    Events.moveEntry(
+                        plan.liveSet().findLiveEntry(call).orElseThrow(),
+                        call.position().traceId(),
+                        call.getPath().appendStep(0))));
+    if (counterpart
+        .filter(recorded -> recorded.operation().completion() == Completion.TIMED_OUT)
+        .isPresent()) {
+      collectEvents();
+      if (log.getCompletedSteps().stream()
+          .noneMatch(step -> step.event().getId().equals(call.getId()))) {
+        testbed.failCall(gate, Completion.TIMED_OUT);
+      }
+    }
+  }
+
+  private void answerCall(Gate.Call gate, StubReplies.Reply reply) {
+    Event call = gate.event();
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    if (reply.borrowed()
+        && schedule.mode() == Schedule.Mode.SUSPECT
+        && Events.findDependencyKind(call, plan.declarations()) == Dependency.Kind.OPAQUE) {
+      doubt =
+          new Verdict.Inconclusive(
+              "The schedule borrows a reply from "
+                  + Events.describeRoute(call)
+                  + ", which may grant a lock or a claim only once",
+              "dependencies: [{match: \""
+                  + request.method()
+                  + " *"
+                  + KeyPattern.inferPattern(request.getPath()).replace(KeyPattern.PLACEHOLDER, "*")
+                  + "\", kind: query}] (or kind: effect)");
+    }
+    log.addRelease(
+        call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);
+    Operation recorded = reply.recordedCall().operation();
+    if (recorded.completion() == Completion.REPLIED) {
+      testbed.answerCall(gate, recorded.response());
+    } else {
+      testbed.failCall(
+          gate,
+          recorded.completion() == Completion.TIMED_OUT ? Completion.TIMED_OUT : Completion.FAILED);
+    }
+  }
+
+  private Move.Readiness checkOutsideOrder(Event input) {
+    if (schedule.mode() != Schedule.Mode.SUSPECT) {
+      return Move.Readiness.READY;
+    }
+    return context.outsideOrder().listEdges(input).stream()
+        .filter(edge -> !hasGoneOut(edge.output()))
+        .map(edge -> edge.certain() ? Move.Readiness.ORDERED : Move.Readiness.POSSIBLY_ORDERED)
+        .max(Comparator.naturalOrder())
+        .orElse(Move.Readiness.READY);
+  }
+
+  /** A call has gone out as soon as it waits at its gate. */
+  private boolean hasGoneOut(Event output) {
+    String stepKey = context.counterparts().getStepKey(output);
+    return log.hasPerformed(stepKey)
+        || (Events.isDelivery(output) && deliveries.hasStarted(output))
+        || testbed.listGates().stream()
+            .anyMatch(
+                gate ->
+                    gate instanceof Gate.Call call && log.peekKey(call.event()).equals(stepKey));
+  }
+
+  /**
+   * Whether the recorded task went on, after the timer's whole duration, with a child of its own
+   * still running.
+   */
+  private boolean expiredInProduction(Gate.Timer timer) {
+    List<Event> events = plan.recording().getTrace(timer.traceId()).events();
+    StepPath task = timer.path().getPrefix(Math.max(0, timer.path().depth() - 1));
+    return events.stream()
+        .filter(
+            event ->
+                event.kind() != EventKind.VALUES
+                    && event.getPath().isInside(task)
+                    && event.getPath().compareTo(timer.path()) >= 0)
+        .findFirst()
+        .filter(
+            next ->
+                next.position().label().unjoined().stream()
+                    .filter(branch -> branch.isInside(task))
+                    .anyMatch(
+                        branch -> {
+                          var times =
+                              events.stream()
+                                  .filter(
+                                      event ->
+                                          event.getPath().equals(branch)
+                                              || event.getPath().isInside(branch))
+                                  .flatMapToLong(
+                                      event ->
+                                          LongStream.of(
+                                              event.position().startMicros(),
+                                              event.position().endMicros()))
+                                  .summaryStatistics();
+                          return times.getCount() > 0
+                              && Math.min(times.getMax(), next.position().startMicros())
+                                      - times.getMin()
+                                  >= timer.duration().toNanos() / 2000;
+                        }))
+        .isPresent();
+  }
+
+  private static StepPath getPath(Gate gate) {
+    if (gate instanceof Gate.Command command) {
+      return command.event().getPath();
+    }
+    return gate instanceof Gate.Call call
+        ? call.event().getPath()
+        : gate instanceof Gate.Timer timer ? timer.path() : StepPath.ROOT;
+  }
+}

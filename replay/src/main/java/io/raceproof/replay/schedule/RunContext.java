@@ -1,0 +1,26 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.replay.plan.OutsideOrder;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.sandbox.Testbed;
+import io.raceproof.replay.store.Seed;
+import io.raceproof.replay.store.StoreSet;
+import java.io.IOException;
+
+/** What all runs of one plan share. */
+public record RunContext(
+    Testbed testbed,
+    StoreSet stores,
+    ReplayPlan plan,
+    Seed seed,
+    OutsideOrder outsideOrder,
+    Counterparts counterparts) {
+  /** Starts the plan's stores and processes. */
+  public static RunContext start(Testbed testbed, StoreSet stores, ReplayPlan plan)
+      throws IOException {
+    Seed seed = stores.deriveSeed(plan.recording().listTraces(), plan.liveSet()::contains);
+    testbed.startProcesses(plan.liveSet().getOrigins());
+    return new RunContext(
+        testbed, stores, plan, seed, new OutsideOrder(plan), new Counterparts(plan));
+  }
+}

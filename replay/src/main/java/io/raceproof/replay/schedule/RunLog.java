@@ -1,0 +1,157 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.replay.plan.ActorSet;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.Gate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The steps of a run in progress, and which actor each belongs to. Not thread-safe. */
+final class RunLog {
+  private final ActorSet actors;
+  private final StepKeys keys = new StepKeys();
+  private final List<RunStep> completedSteps = new ArrayList<>();
+  private final Map<EventId, RunStep> releasedSteps = new LinkedHashMap<>();
+  private final Set<String> performedKeys = new HashSet<>();
+  private final Map<Long, Integer> actorsByDeliveryTrace = new HashMap<>();
+  private final Map<Integer, Integer> operationCounts = new HashMap<>();
+
+  RunLog(ActorSet actors) {
+    this.actors = actors;
+  }
+
+  int findActor(Event event) {
+    return findActor(event.position().traceId(), event.position().label());
+  }
+
+  /** A timer has no label, so it takes the unjoined branches of its task's nearest earlier step. */
+  int findActor(Gate.Timer timer) {
+    List<StepPath> unjoined =
+        releasedSteps.values().stream()
+            .map(RunStep::event)
+            .filter(
+                event ->
+                    event.position().traceId() == timer.traceId()
+                        && event.getPath().compareTo(timer.path()) < 0)
+            .max(Comparator.comparing(Event::getPath))
+            .map(event -> event.position().label().unjoined())
+            .orElse(List.of());
+    return findActor(timer.traceId(), new Label(timer.path(), unjoined, false));
+  }
+
+  private int findActor(long traceId, Label label) {
+    for (int rootIndex = 0; rootIndex < actors.roots().size(); rootIndex++) {
+      if (actors.roots().get(rootIndex).position().traceId() == traceId) {
+        return actors.findActor(rootIndex, label);
+      }
+    }
+    return actorsByDeliveryTrace.getOrDefault(traceId, RunStep.SHARED_ACTOR);
+  }
+
+  void assignTrace(long traceId, int actor) {
+    actorsByDeliveryTrace.put(traceId, actor);
+  }
+
+  /** Returns the key that the waiting operation {@code event} gets if it is released next. */
+  String peekKey(Event event) {
+    return keys.peekKey(findActor(event), event);
+  }
+
+  void addRelease(Event event, RunStep.Execution execution) {
+    int actor = findActor(event);
+    RunStep step = new RunStep(actor, keys.takeKey(actor, event), event, execution);
+    releasedSteps.put(event.getId(), step);
+    performedKeys.add(step.stepKey());
+    operationCounts.merge(actor, 1, Integer::sum);
+  }
+
+  RunStep addCompletion(Event event) {
+    RunStep released = releasedSteps.get(event.getId());
+    int actor = findActor(event);
+    boolean injected =
+        event.kind() == EventKind.ENTRY
+            && actors.roots().stream().anyMatch(root -> root.getId().equals(event.getId()));
+    RunStep step =
+        released != null
+            ? new RunStep(released.actorIndex(), released.stepKey(), event, released.execution())
+            : new RunStep(
+                actor,
+                keys.takeKey(actor, event),
+                event,
+                injected ? RunStep.Execution.INJECTED : RunStep.Execution.LIVE);
+    releasedSteps.replace(event.getId(), step);
+    performedKeys.add(step.stepKey());
+    completedSteps.add(step);
+    return step;
+  }
+
+  boolean hasPerformed(String stepKey) {
+    return performedKeys.contains(stepKey);
+  }
+
+  int countOperations(int actor) {
+    return operationCounts.getOrDefault(actor, 0);
+  }
+
+  List<RunStep> getCompletedSteps() {
+    return completedSteps;
+  }
+
+  /** Returns the commands and calls in order of release. */
+  List<RunStep> listOperations() {
+    return List.copyOf(releasedSteps.values());
+  }
+
+  /**
+   * Whether {@code command} would only repeat its actor's fruitless attempt, as a spin lock does.
+   */
+  boolean isSpinning(Event command) {
+    int actor = findActor(command);
+    for (int index = completedSteps.size() - 1; index >= 0; index--) {
+      RunStep attempt = completedSteps.get(index);
+      if (attempt.actorIndex() == actor
+          && attempt.event().kind() == command.kind()
+          && attempt.event().site().equals(command.site())
+          && hasSameTarget(attempt.event(), command)) {
+        // A call or a script does not show whether it changed anything, or what it waits for.
+        boolean opaque =
+            attempt.event().accesses().stream()
+                .allMatch(access -> access.type() == AccessType.UPDATE);
+        return (opaque || !Events.isWrite(attempt.event()))
+            && completedSteps.stream()
+                .skip(index + 1L)
+                .noneMatch(
+                    later ->
+                        command.kind() == EventKind.CALL
+                            ? later.actorIndex() != actor
+                                && later
+                                    .event()
+                                    .operation()
+                                    .target()
+                                    .equals(command.operation().target())
+                            : Events.isWrite(later.event())
+                                && Events.conflict(later.event(), attempt.event()));
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasSameTarget(Event attempt, Event command) {
+    return attempt.operation().request().equals(command.operation().request())
+        || (attempt.accesses().stream().anyMatch(access -> access.type() == AccessType.FAILED_CLAIM)
+            && Events.conflict(attempt, command));
+  }
+}

@@ -1,0 +1,21 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finished run.
+ *
+ * @param operations the run's commands and calls, in order of release
+ * @param statesAfterSteps empty unless requested
+ * @param doubt why a harm in this run would prove nothing; null if it would
+ */
+public record RunResult(
+    Run run,
+    List<RunStep> operations,
+    List<StoreState> statesAfterSteps,
+    Verdict.@Nullable Inconclusive doubt) {}

@@ -1,0 +1,28 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.replay.plan.OutsideOrder;
+import java.util.List;
+
+/**
+ * Which actor moves next. After its segments, the actors run to their ends in {@code actorOrder}.
+ * Whenever the chosen actor is blocked, the next one in {@code actorOrder} takes one step.
+ *
+ * @param actorOrder the actors that take part
+ */
+public record Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
+  public static Schedule ofReference(List<Integer> actorOrder) {
+    return new Schedule(Mode.REFERENCE, List.of(), actorOrder);
+  }
+
+  public enum Mode {
+    /** A run that production need not be able to perform. */
+    REFERENCE,
+    /** A reference run in which each command sees the values that it saw in production. */
+    FIDELITY,
+    /** A run that keeps the {@link OutsideOrder}. */
+    SUSPECT
+  }
+
+  /** Runs {@code actor} until it has performed {@code operationCount} commands and calls in all. */
+  public record Segment(int actor, int operationCount) {}
+}

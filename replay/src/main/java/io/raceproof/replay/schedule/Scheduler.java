@@ -1,0 +1,86 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.sandbox.SandboxException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
+public final class Scheduler {
+  private static final int MAX_MOVE_COUNT = 2000;
+
+  private Scheduler() {}
+
+  /** With {@code captureStates}, the result holds the stores' state after each step. */
+  public static RunResult executeSchedule(
+      RunContext context, Schedule schedule, boolean captureStates) throws IOException {
+    context.seed().resetStores();
+    context.testbed().beginRun(context.plan().recording().listTraces());
+    try {
+      RunLog log = new RunLog(context.plan().actors());
+      MoveFinder finder = new MoveFinder(context, schedule, log);
+      List<StoreState> states = new ArrayList<>();
+      for (int moveCount = 0; ; moveCount++) {
+        Optional<Move> move = selectMove(finder.listMoves(), schedule, log);
+        if (move.isEmpty()) {
+          break;
+        }
+        if (moveCount == MAX_MOVE_COUNT) {
+          throw new SandboxException(
+              "A run did not end within " + MAX_MOVE_COUNT + " steps",
+              "none: the requests wait for something outside the replay");
+        }
+        move.get().action().perform();
+        finder.collectEvents();
+        if (captureStates) {
+          states.addAll(
+              Collections.nCopies(
+                  log.getCompletedSteps().size() - states.size(),
+                  context.stores().snapshotState()));
+        }
+      }
+      List<RunStep> steps = List.copyOf(log.getCompletedSteps());
+      Verdict.Inconclusive doubt =
+          context.seed().findUnknownReads(steps.stream().map(RunStep::event).toList()).stream()
+              .filter(read -> !read.incidental())
+              .findFirst()
+              .map(read -> new Verdict.Inconclusive(read.reason(), read.remedy()))
+              .orElse(finder.getDoubt());
+      return new RunResult(
+          new Run(schedule.actorOrder(), steps, context.stores().snapshotState()),
+          log.listOperations(),
+          states,
+          doubt);
+    } finally {
+      context.testbed().endRun();
+    }
+  }
+
+  /**
+   * Prefers a move that is useful and allowed, and among those the scheduled actor's. A move that
+   * the outside order holds back comes last, when the actor that it waits for has nothing left to
+   * do.
+   */
+  static Optional<Move> selectMove(List<Move> moves, Schedule schedule, RunLog log) {
+    List<Integer> priority = new ArrayList<>(List.of(RunStep.SHARED_ACTOR));
+    schedule.segments().stream()
+        .filter(segment -> log.countOperations(segment.actor()) < segment.operationCount())
+        .map(Schedule.Segment::actor)
+        .forEach(priority::add);
+    priority.addAll(schedule.actorOrder());
+    return moves.stream()
+        .min(
+            Comparator.comparing(
+                    (Move move) ->
+                        Collections.max(List.of(move.readiness(), Move.Readiness.SLEEPING)))
+                .thenComparingInt(move -> priority.indexOf(move.actor()))
+                .thenComparing(Move::readiness));
+  }
+}

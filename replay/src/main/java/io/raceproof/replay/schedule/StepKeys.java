@@ -1,0 +1,57 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.store.StoreDrivers;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Names operations by actor, call path and occurrence, so that a step of one run can be found in
+ * another run, in the recording and in another build. Not thread-safe.
+ */
+final class StepKeys {
+  private final Map<String, Integer> occurrenceCounts = new HashMap<>();
+
+  /** Returns the key that the next such operation gets. */
+  String peekKey(int actor, Event event) {
+    String base = describeSite(actor, event);
+    return base + "#" + occurrenceCounts.getOrDefault(base, 0);
+  }
+
+  String takeKey(int actor, Event event) {
+    String key = peekKey(actor, event);
+    occurrenceCounts.merge(describeSite(actor, event), 1, Integer::sum);
+    return key;
+  }
+
+  /** Returns a key without its occurrence number. */
+  static String describeSite(int actor, Event event) {
+    String operation =
+        switch (event.kind()) {
+          case CALL -> Events.describeRoute(event);
+          case COMMAND ->
+              StoreDrivers.findDriver(event.operation().protocol())
+                  .map(
+                      driver ->
+                          driver
+                              .describeOperation(event)
+                              .split(" ", 2)[0]
+                              .replace("EVALSHA", "EVAL"))
+                  .orElse("");
+          case ENTRY, VALUES, JOIN -> event.kind().name();
+        };
+    long callPath =
+        event.site().frames().stream()
+            .mapToLong(frame -> Hashing.hashText(frame.className() + "." + frame.methodName()))
+            .reduce(0, Hashing::combineHashes);
+    return actor
+        + " "
+        + event.site().service()
+        + " "
+        + Long.toHexString(callPath)
+        + " "
+        + operation;
+  }
+}

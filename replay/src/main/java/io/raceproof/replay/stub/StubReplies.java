@@ -1,0 +1,114 @@
+package io.raceproof.replay.stub;
+
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.replay.oracle.CallArguments;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Answers stubbed calls from the recording. */
+public final class StubReplies {
+  private StubReplies() {}
+
+  /**
+   * Finds the recorded call whose reply answers {@code call}.
+   *
+   * @param counterpart the same actor's recorded call at the same site and occurrence
+   * @param allocatedIds the ids that the run has drawn from counters
+   */
+  public static Optional<Reply> findReply(
+      ReplayPlan plan, Event call, Optional<Event> counterpart, Set<String> allocatedIds) {
+    String route = Events.describeRoute(call);
+    List<Event> examples =
+        plan.recording()
+            .streamEvents()
+            .filter(
+                event ->
+                    event.kind() == EventKind.CALL
+                        && Events.describeRoute(event).equals(route)
+                        && hasWholeReply(event))
+            .toList();
+    CallArguments arguments = CallArguments.of(call, allocatedIds);
+    List<Event> equivalents =
+        examples.stream()
+            .filter(
+                example ->
+                    arguments.matches(
+                        CallArguments.of(
+                            example,
+                            findAllocatedIds(
+                                plan
+                                    .recording()
+                                    .getTrace(example.position().traceId())
+                                    .events()
+                                    .stream()))))
+            .toList();
+    // In another build, the same call comes from another site.
+    Optional<Event> own =
+        counterpart
+            .filter(equivalents::contains)
+            .or(
+                () ->
+                    equivalents.stream()
+                        .filter(
+                            example ->
+                                example.position().traceId() == call.position().traceId()
+                                    && !example.site().equals(call.site()))
+                        .findFirst());
+    if (own.isPresent()) {
+
+      return Optional.of(new Reply(own.get(), false));
+    }
+    // An effect's acceptance, and a reply that carries no data, hold for other arguments too.
+    boolean effect = Events.findDependencyKind(call, plan.declarations()) == Dependency.Kind.EFFECT;
+    return Stream.concat(
+            equivalents.stream(),
+            Stream.concat(counterpart.filter(examples::contains).stream(), examples.stream())
+                .filter(
+                    example -> effect || examples.stream().allMatch(StubReplies::isEmptySuccess)))
+        .filter(example -> example.operation().completion() == Completion.REPLIED)
+        .findFirst()
+        .map(example -> new Reply(example, true));
+  }
+
+  /** Returns the results of the increments among {@code events}. */
+  public static Set<String> findAllocatedIds(Stream<Event> events) {
+    return events
+        .flatMap(event -> event.accesses().stream())
+        .filter(Access::isUnitIncrement)
+        .map(access -> Long.toString(access.after().number()))
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasWholeReply(Event call) {
+    return call.operation().completion() != Completion.REPLIED
+        || RecordedResponse.decode(call.operation().response()).body().capture()
+            == HttpBody.Capture.COMPLETE;
+  }
+
+  private static boolean isEmptySuccess(Event call) {
+    if (call.operation().completion() != Completion.REPLIED) {
+      return false;
+    }
+    RecordedResponse response = RecordedResponse.decode(call.operation().response());
+    return response.status() / 100 == 2
+        && response.body().content().isEmpty()
+        && !RecordedRequest.decode(call.operation().request()).method().equals("GET");
+  }
+
+  /**
+   * {@code borrowed} is set if {@code recordedCall} was another request's, or had other arguments.
+   */
+  public record Reply(Event recordedCall, boolean borrowed) {}
+}
