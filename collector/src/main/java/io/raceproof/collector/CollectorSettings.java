@@ -67,6 +67,11 @@ public record CollectorSettings(
     return TimeUnit.MICROSECONDS.convert(horizon.plus(windowDeadline).plus(recoveryTime));
   }
 
+  /** Returns the limit of each of a collector's queues of batches. */
+  public long getQueueBytes() {
+    return Math.min(memoryBytes / 32, 64L << 20);
+  }
+
   public long getWindowDeadlineMicros() {
     return TimeUnit.MICROSECONDS.convert(windowDeadline);
   }

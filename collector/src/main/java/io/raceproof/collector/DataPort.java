@@ -1,6 +1,5 @@
 package io.raceproof.collector;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,6 @@ public record DataPort(
               + bindAddress
               + " is not loopback, so it needs an emitter token, a peer token and TLS");
     }
-  }
-
-  public static DataPort onLoopback(int port) {
-    return new DataPort(
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), "", "", null);
   }
 
   /** Omits the tokens. */

@@ -34,6 +34,7 @@ final class EmitterTimeline {
   private final Map<String, UnwatchedOperation> unwatched = new LinkedHashMap<>();
   private Set<Long> patternIds = new HashSet<>();
   private @Nullable RosterEntry rosterEntry;
+  private long removedBeforeMicros;
 
   EmitterTimeline(long emitterId, long deadlineMicros) {
     this.emitterId = emitterId;
@@ -164,6 +165,7 @@ final class EmitterTimeline {
   }
 
   void removeBefore(long micros) {
+    removedBeforeMicros = Math.max(removedBeforeMicros, micros);
     gaps.removeBefore(micros);
     batches.removeLateBatchesBefore(micros);
   }
@@ -178,12 +180,18 @@ final class EmitterTimeline {
       return null;
     }
     EmitterLedger ledger = latest.header().ledger();
-    // Retention removes only analyzed batches, so acknowledged events before the first run count.
-    long analyzed =
-        Math.min(
-            batches.getRuns().iterator().next().first().header().precedingEventCount(),
-            ledger.acknowledged());
+    long analyzed = 0;
+    boolean oldest = true;
     for (ReceivedBatches.Run run : batches.getRuns()) {
+      // Retention deletes only analyzed batches, and each collector deletes its own at a different
+      // time.
+      if (oldest || run.first().receivedMicros() < removedBeforeMicros) {
+        analyzed =
+            Math.max(
+                analyzed,
+                Math.min(run.first().header().precedingEventCount(), ledger.acknowledged()));
+      }
+      oldest = false;
       BatchHeader last = run.last().header();
       analyzed +=
           last.precedingEventCount()

@@ -1,8 +1,12 @@
 package io.raceproof.server.node;
 
+import io.raceproof.collector.Collector;
+import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
@@ -144,8 +148,15 @@ public final class Node implements AutoCloseable {
                 credentials.readToken(TokenKind.EMITTER),
                 credentials.readToken(TokenKind.PEER),
                 credentials.createNodeContext());
-    throw new IOException(
-        "this build has no collector for " + dataPort + " and " + control.getClass());
+    components.push(
+        Collector.start(
+            new CollectorOptions(
+                options.member(),
+                dataPort,
+                options.dataDirectory().resolve("collector"),
+                options.collector()),
+            control.createProxy(CollectorRegistry.class, Duration.ZERO),
+            control.createProxy(CandidateSink.class, Duration.ZERO)));
   }
 
   private void startSandboxWorker(

@@ -1,0 +1,74 @@
+package io.raceproof.collector;
+
+import io.raceproof.collector.io.DataServer;
+import io.raceproof.collector.io.EventLoopScheduler;
+import io.raceproof.collector.io.FileDisk;
+import io.raceproof.collector.io.SocketPeerNetwork;
+import io.raceproof.collector.io.SocketProbe;
+import io.raceproof.collector.io.ThreadWorker;
+import io.raceproof.collector.node.CollectorNode;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A running collector, on real sockets, files and threads. Thread-safe. */
+public final class Collector implements Closeable {
+  private final FileDisk disk;
+  private final EventLoopScheduler scheduler = new EventLoopScheduler();
+  private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+
+  private Collector(FileDisk disk) {
+    this.disk = disk;
+  }
+
+  /**
+   * Recovers the log and returns once the data port listens, without waiting for the controller.
+   */
+  public static Collector start(
+      CollectorOptions options, CollectorRegistry registry, CandidateSink sink) throws IOException {
+    Collector collector = new Collector(new FileDisk(options.logDirectory()));
+    try {
+      collector.startNode(options, registry, sink);
+      return collector;
+    } catch (IOException | RuntimeException e) {
+      collector.close();
+      throw e;
+    }
+  }
+
+  /** Stops at once. Acknowledged batches are already durable, and emitters resend the others. */
+  @Override
+  public void close() throws IOException {
+    scheduler.close();
+    workers.forEach(ThreadWorker::close);
+    disk.close();
+  }
+
+  private void startNode(CollectorOptions options, CollectorRegistry registry, CandidateSink sink)
+      throws IOException {
+    Worker resolver = createWorker("resolver");
+    Platform platform =
+        new Platform(
+            scheduler,
+            this::createWorker,
+            disk,
+            new SocketProbe(scheduler, resolver),
+            registry,
+            sink);
+    SocketPeerNetwork network = new SocketPeerNetwork(options, scheduler, resolver);
+    CollectorNode node = new CollectorNode(options.member(), options.settings(), platform, network);
+    DataServer.bindPort(options, scheduler, node, network);
+    node.startTimers();
+  }
+
+  private Worker createWorker(String name) {
+    ThreadWorker worker = new ThreadWorker("collector-" + name, scheduler);
+    workers.add(worker);
+    return worker;
+  }
+}

@@ -1,0 +1,141 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.collector.lookup.LookupResult;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the lookups of accepted witnesses and submits their candidates until the controller has
+ * stored them. Confined to the collector's thread.
+ */
+final class CandidateAssembler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CandidateAssembler.class);
+  private static final int MAX_LOOKUP_COUNT = 8;
+  private static final long MAX_RETRY_MICROS = 2_000_000;
+
+  private static final class Job {
+    final CandidateAssembly assembly;
+    final long acceptedMicros;
+    long earliestMicros;
+    long nextLookupMicros;
+    boolean busy;
+
+    Job(CandidateAssembly assembly, long acceptedMicros) {
+      this.assembly = assembly;
+      this.acceptedMicros = acceptedMicros;
+      this.earliestMicros = assembly.getEarliestMicros();
+    }
+  }
+
+  private final Platform platform;
+  private final Worker worker;
+  private final LookupClient lookups;
+  private final Supplier<WindowView> views;
+  private final Consumer<Witness> onIncomplete;
+  private final Set<Job> jobs = new LinkedHashSet<>();
+
+  /**
+   * {@code onIncomplete} gets each witness that was offered as complete and whose traces were not.
+   */
+  CandidateAssembler(
+      Platform platform,
+      LookupClient lookups,
+      Supplier<WindowView> views,
+      Consumer<Witness> onIncomplete) {
+    this.platform = platform;
+    this.worker = platform.createWorker("submit");
+    this.lookups = lookups;
+    this.views = views;
+    this.onIncomplete = onIncomplete;
+  }
+
+  void addAssembly(CandidateAssembly assembly) {
+    jobs.add(new Job(assembly, platform.scheduler().getMonotonicMicros()));
+  }
+
+  int getJobCount() {
+    return jobs.size();
+  }
+
+  long getEarliestMicros() {
+    return jobs.stream().mapToLong(job -> job.earliestMicros).min().orElse(Long.MAX_VALUE);
+  }
+
+  void startLookups() {
+    long now = platform.scheduler().getMonotonicMicros();
+    WindowView view = views.get();
+    jobs.stream()
+        .filter(job -> !job.busy && job.nextLookupMicros <= now)
+        .sorted(Comparator.comparingLong(job -> job.nextLookupMicros))
+        .filter(job -> job.assembly.isDecidable(view))
+        .limit(Math.max(0, MAX_LOOKUP_COUNT - lookups.getPendingCount()))
+        .toList()
+        .forEach(this::startLookup);
+  }
+
+  private void startLookup(Job job) {
+    WindowView view = views.get();
+    List<LookupKey> keys = job.assembly.listKeys();
+    job.busy = true;
+    lookups.startLookup(
+        keys, result -> handleResult(job, view, keys, result), () -> job.busy = false);
+  }
+
+  private void handleResult(Job job, WindowView view, List<LookupKey> keys, LookupResult result) {
+    job.assembly.addResult(keys, result);
+    job.earliestMicros = job.assembly.getEarliestMicros();
+    if (!job.assembly.isCoveredBy(keys)) {
+      startLookup(job);
+      return;
+    }
+    Candidate candidate = job.assembly.findCandidate(view, result.patternUsages());
+    if (candidate == null) {
+      long now = platform.scheduler().getMonotonicMicros();
+      job.busy = false;
+      job.nextLookupMicros =
+          now + Math.min(MAX_RETRY_MICROS, 100_000 + (now - job.acceptedMicros) / 3);
+    } else {
+      if (job.assembly.getOffer().complete() && !candidate.missingEvidence().isEmpty()) {
+        onIncomplete.accept(candidate.witness());
+      }
+      submitCandidate(job, candidate);
+    }
+    startLookups();
+  }
+
+  private void submitCandidate(Job job, Candidate candidate) {
+    worker.submitTask(
+        () -> {
+          platform.sink().submitCandidate(candidate);
+          return job;
+        },
+        jobs::remove,
+        failure -> {
+          if (failure instanceof IOException) {
+            platform
+                .scheduler()
+                .scheduleTask(MAX_RETRY_MICROS, () -> submitCandidate(job, candidate));
+          } else {
+            LOGGER.warn(
+                "The controller refused a candidate of {}: {}",
+                candidate.witness().signature(),
+                failure.toString());
+            jobs.remove(job);
+          }
+        });
+  }
+}

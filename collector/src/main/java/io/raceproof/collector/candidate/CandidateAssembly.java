@@ -1,0 +1,205 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.window.Completeness;
+import io.raceproof.analysis.window.Completeness.State;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.lookup.LookupResult;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what to look up for one accepted witness, and when its candidate is final. A trace counts
+ * as whole only if its windows were complete before the lookup that fetched it began. Confined to
+ * the collector's thread.
+ */
+final class CandidateAssembly {
+  /** How far before the witness a trace of unknown age is searched first. */
+  private static final long LOOKBACK_MICROS = 3_000_000;
+
+  /** How long a delivery, an abandoned callee or a related trace is waited for. None may exist. */
+  private static final long OPTIONAL_TIMEOUT_MICROS = 5_000_000;
+
+  private final WitnessOffer offer;
+  private final CollectorSettings settings;
+  private final TraceClosure closure;
+  private final Map<Long, Long> searchedFromMicros = new HashMap<>();
+  private final Set<Long> wholeRelatedIds = new HashSet<>();
+  private final Set<MissingEvidence> lookupEvidence = new LinkedHashSet<>();
+
+  CandidateAssembly(WitnessOffer offer, CollectorSettings settings) {
+    this.offer = offer;
+    this.settings = settings;
+    this.closure = new TraceClosure(offer.witness());
+  }
+
+  WitnessOffer getOffer() {
+    return offer;
+  }
+
+  long getEarliestMicros() {
+    return Stream.concat(
+            closure.listRequiredTraces().stream(), closure.listRelatedTraces().stream())
+        .filter(trace -> !trace.events().isEmpty())
+        .mapToLong(TraceCompleteness::getStartMicros)
+        .reduce(offer.witness().startMicros(), Math::min);
+  }
+
+  List<LookupKey> listKeys() {
+    List<LookupKey> keys = new ArrayList<>();
+    Stream.concat(
+            closure.listRequiredTraces().stream(),
+            closure.listRelatedTraces().stream()
+                .filter(trace -> !wholeRelatedIds.contains(trace.traceId())))
+        .forEach(
+            trace -> {
+              long nearMicros = offer.witness().startMicros();
+              long fromMicros =
+                  trace.events().isEmpty()
+                      ? widenSearch(trace.traceId(), nearMicros)
+                      : TraceCompleteness.getStartMicros(trace);
+              keys.add(
+                  new LookupKey(LookupKey.Kind.TRACE, trace.traceId(), fromMicros, nearMicros));
+            });
+    for (TraceClosure.Link link : closure.getLinks()) {
+      long nearMicros = link.event().position().startMicros();
+      long fromMicros =
+          link.isDelivery() && !link.resolved()
+              ? widenSearch(link.messageId(), nearMicros)
+              : nearMicros;
+      keys.add(new LookupKey(LookupKey.Kind.MESSAGE, link.messageId(), fromMicros, nearMicros));
+    }
+    return keys;
+  }
+
+  void addResult(List<LookupKey> keys, LookupResult result) {
+    keys.forEach(key -> searchedFromMicros.merge(key.id(), key.fromMicros(), Math::min));
+    lookupEvidence.addAll(result.missingEvidence());
+    closure.addEvents(result.events());
+  }
+
+  /** Whether a lookup of {@code searched} covered everything that its result revealed. */
+  boolean isCoveredBy(List<LookupKey> searched) {
+    return listKeys().stream()
+        .allMatch(
+            key ->
+                searched.stream()
+                    .anyMatch(
+                        other -> other.id() == key.id() && other.fromMicros() <= key.fromMicros()));
+  }
+
+  /** Whether a lookup that begins under {@code view} could complete the candidate. */
+  boolean isDecidable(WindowView view) {
+    return TraceCompleteness.judgeWitness(offer.witness(), view).state() != State.OPEN
+        && closure.listRequiredTraces().stream()
+            .allMatch(
+                trace ->
+                    trace.events().isEmpty()
+                        || TraceCompleteness.judgeWindows(trace, view).state() != State.OPEN);
+  }
+
+  /**
+   * Returns the candidate, or null if events may still arrive.
+   *
+   * @param view the windows as they were before the last lookup began
+   */
+  @Nullable Candidate findCandidate(WindowView view, List<PatternUsage> patternUsages) {
+    List<Trace> traces = new ArrayList<>(closure.listRequiredTraces());
+    List<Completeness> parts =
+        new ArrayList<>(List.of(TraceCompleteness.judgeWitness(offer.witness(), view)));
+    traces.forEach(trace -> parts.add(judgeTrace(trace, view)));
+    Set<MissingEvidence> missing = new LinkedHashSet<>();
+    parts.forEach(part -> missing.addAll(part.missingEvidence()));
+    missing.addAll(lookupEvidence);
+    boolean pending =
+        parts.stream().anyMatch(part -> part.state() == State.OPEN)
+            || closure.getLinks().stream()
+                .anyMatch(
+                    link ->
+                        !link.resolved()
+                            && !link.isDelivery()
+                            && isRecent(link.event().position().endMicros(), view));
+    for (Trace trace : closure.listRelatedTraces()) {
+      State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
+      if (state == State.COMPLETE) {
+        wholeRelatedIds.add(trace.traceId());
+        traces.add(trace);
+      }
+      pending |=
+          state == State.OPEN
+              && (isRecent(offer.witness().endMicros(), view)
+                  || TraceCompleteness.getStartMicros(trace) < view.coverage().fromMicros());
+    }
+    if (pending && missing.isEmpty()) {
+      return null;
+    }
+    traces.removeIf(trace -> trace.events().isEmpty());
+    Set<Long> patternIds =
+        TraceCompleteness.listPatternIds(
+            traces.stream().flatMap(trace -> trace.events().stream()).toList());
+    return new Candidate(
+        offer.witness(),
+        traces,
+        List.copyOf(missing),
+        patternUsages.stream().filter(usage -> patternIds.contains(usage.patternId())).toList());
+  }
+
+  private Completeness judgeTrace(Trace trace, WindowView view) {
+    if (trace.events().isEmpty()) {
+      return markPartial(trace, "all its events", List.of());
+    }
+    Completeness windows = TraceCompleteness.judgeWindows(trace, view);
+    if (windows.state() != State.COMPLETE) {
+      return windows;
+    }
+    Completeness open = new Completeness(State.OPEN, List.of());
+    String missingPart = TraceCompleteness.findMissingPart(trace);
+    if (missingPart == null) {
+      return isRecent(TraceCompleteness.getAbandonedCallMicros(trace), view) ? open : windows;
+    }
+    List<MissingEvidence> losses = TraceCompleteness.listLosses(trace, view);
+    boolean timedOut =
+        view.coverage().throughMicros()
+            > offer.witness().endMicros() + TimeUnit.MICROSECONDS.convert(settings.horizon());
+    return timedOut || !losses.isEmpty() ? markPartial(trace, missingPart, losses) : open;
+  }
+
+  private static Completeness markPartial(
+      Trace trace, String missingPart, List<MissingEvidence> losses) {
+    List<MissingEvidence> evidence = new ArrayList<>(losses);
+    evidence.add(
+        new MissingEvidence(
+            MissingEvidence.Cause.PARTIAL_TRACE,
+            0,
+            -1,
+            -1,
+            "trace " + Long.toHexString(trace.traceId()) + " lacks " + missingPart));
+    return new Completeness(State.INCOMPLETE, evidence);
+  }
+
+  private static boolean isRecent(long micros, WindowView view) {
+    return view.coverage().throughMicros() < micros + OPTIONAL_TIMEOUT_MICROS;
+  }
+
+  /**
+   * Returns where to search for an id that was not found: first near the witness, then the whole
+   * log.
+   */
+  private long widenSearch(long id, long nearMicros) {
+    return searchedFromMicros.containsKey(id) ? 0 : nearMicros - LOOKBACK_MICROS;
+  }
+}

@@ -1,0 +1,140 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds witnesses until their windows are decided, offers them to the controller, and has the
+ * accepted ones assembled. Confined to the collector's thread.
+ */
+public final class CandidatePipeline {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CandidatePipeline.class);
+  private static final int MAX_OFFER_COUNT = 256;
+  private static final int MAX_ASSEMBLY_COUNT = 256;
+  private static final long RETRY_MICROS = 1_000_000;
+
+  private record QueueKey(Signature signature, long classId, Anomaly anomaly) {}
+
+  private final Platform platform;
+  private final CollectorSettings settings;
+  private final Supplier<WindowView> views;
+  private final Worker worker;
+  private final CandidateAssembler assembler;
+  private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
+  private boolean offering;
+
+  public CandidatePipeline(
+      Platform platform,
+      CollectorSettings settings,
+      LookupClient lookups,
+      Supplier<WindowView> views) {
+    this.platform = platform;
+    this.settings = settings;
+    this.views = views;
+    this.worker = platform.createWorker("offer");
+    this.assembler =
+        new CandidateAssembler(
+            platform,
+            lookups,
+            views,
+            witness -> getQueue(witness).retryBy(getNowMicros() + RETRY_MICROS));
+  }
+
+  public void addWitness(Witness witness, long occurrenceCount) {
+    getQueue(witness).addWitness(witness, occurrenceCount);
+  }
+
+  /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
+  public long getEarliestAwaitedMicros() {
+    long now = getNowMicros();
+    return getEarliestMicros(queue -> queue.isDue(now));
+  }
+
+  /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
+  public long getEarliestPinnedMicros() {
+    return getEarliestMicros(WitnessQueue::isPinned);
+  }
+
+  /** Forgets the witnesses before {@code micros}, except the pinned ones. */
+  public void evictBefore(long micros) {
+    long now = getNowMicros();
+    queues.values().forEach(queue -> queue.removeWitnessesBefore(micros));
+    queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
+  }
+
+  /** Offers and assembles whatever the current windows allow. */
+  public void advanceWitnesses() {
+    assembler.startLookups();
+    int capacity = Math.min(MAX_OFFER_COUNT, MAX_ASSEMBLY_COUNT - assembler.getJobCount());
+    if (offering || capacity <= 0) {
+      return;
+    }
+    long now = getNowMicros();
+    WindowView view = views.get();
+    List<WitnessOffer> offers =
+        queues.values().stream()
+            .filter(queue -> queue.isDue(now))
+            .map(queue -> queue.findOffer(view, now))
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(offer -> offer.witness().anomaly()))
+            .limit(capacity)
+            .toList();
+    if (offers.isEmpty()) {
+      return;
+    }
+    offering = true;
+    worker.submitTask(
+        () -> platform.sink().offerWitnesses(offers),
+        decisions -> applyDecisions(offers, decisions),
+        failure -> {
+          LOGGER.debug("Offering {} witnesses failed", offers.size(), failure);
+          platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);
+        });
+  }
+
+  private void applyDecisions(List<WitnessOffer> offers, List<OfferDecision> decisions) {
+    offering = false;
+    for (int index = 0; index < offers.size(); index++) {
+      WitnessOffer offer = offers.get(index);
+      getQueue(offer.witness()).applyDecision(offer, decisions.get(index), getNowMicros());
+      if (decisions.get(index).accepted()) {
+        assembler.addAssembly(new CandidateAssembly(offer, settings));
+      }
+    }
+    assembler.startLookups();
+  }
+
+  private long getEarliestMicros(Predicate<WitnessQueue> filter) {
+    return queues.values().stream()
+        .filter(filter)
+        .mapToLong(WitnessQueue::getEarliestStartMicros)
+        .reduce(assembler.getEarliestMicros(), Math::min);
+  }
+
+  private WitnessQueue getQueue(Witness witness) {
+    return queues.computeIfAbsent(
+        new QueueKey(witness.signature(), witness.classId(), witness.anomaly()),
+        unused -> new WitnessQueue());
+  }
+
+  private long getNowMicros() {
+    return platform.scheduler().getMonotonicMicros();
+  }
+}

@@ -1,0 +1,140 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The events fetched for one witness, and the bounded closure of its two traces over message links
+ * in both directions. Confined to the collector's thread.
+ */
+final class TraceClosure {
+  private static final int MAX_TRACE_COUNT = 24;
+  private static final int MAX_MESSAGE_COUNT = 64;
+  private static final int MAX_DELIVERY_COUNT = 4;
+
+  /** One message of an event in the closure, and whether the other side's event was found. */
+  record Link(long messageId, Event event, boolean resolved) {
+    boolean isDelivery() {
+      return event.kind() == EventKind.ENTRY;
+    }
+  }
+
+  private final Witness witness;
+  private final Map<Long, Map<StepPath, Event>> eventsByTrace = new HashMap<>();
+  private final Map<Long, List<Event>> eventsByMessage = new HashMap<>();
+  private final List<Long> traceIds = new ArrayList<>();
+  private final List<Link> links = new ArrayList<>();
+
+  TraceClosure(Witness witness) {
+    this.witness = witness;
+    computeClosure();
+  }
+
+  void addEvents(List<Event> events) {
+    for (Event event : events) {
+      if (eventsByTrace
+              .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())
+              .putIfAbsent(event.getPath(), event)
+          == null) {
+        event
+            .messages()
+            .forEach(
+                link ->
+                    eventsByMessage
+                        .computeIfAbsent(link.messageId(), unused -> new ArrayList<>())
+                        .add(event));
+      }
+    }
+    computeClosure();
+  }
+
+  /** Returns the witness's traces, then those linked to them, in breadth-first order. */
+  List<Trace> listRequiredTraces() {
+    return traceIds.stream().map(this::getTrace).toList();
+  }
+
+  /** Returns the witness's related traces that are outside the closure. */
+  List<Trace> listRelatedTraces() {
+    return witness.relatedTraceIds().stream()
+        .distinct()
+        .filter(id -> !traceIds.contains(id))
+        .map(this::getTrace)
+        .toList();
+  }
+
+  List<Link> getLinks() {
+    return links;
+  }
+
+  private Trace getTrace(long traceId) {
+    return new Trace(traceId, List.copyOf(eventsByTrace.getOrDefault(traceId, Map.of()).values()));
+  }
+
+  private void computeClosure() {
+    traceIds.clear();
+    links.clear();
+    includeTrace(witness.first().traceId());
+    includeTrace(witness.second().traceId());
+    for (int index = 0; index < traceIds.size(); index++) {
+      for (Event event : getTrace(traceIds.get(index)).events()) {
+        for (MessageLink message : event.messages()) {
+          if (links.size() == MAX_MESSAGE_COUNT) {
+            return;
+          }
+          List<Event> counterparts = findCounterparts(event, message.messageId());
+          links.add(new Link(message.messageId(), event, !counterparts.isEmpty()));
+          counterparts.forEach(counterpart -> includeTrace(counterpart.position().traceId()));
+        }
+      }
+    }
+  }
+
+  private void includeTrace(long traceId) {
+    if (traceIds.size() < MAX_TRACE_COUNT && !traceIds.contains(traceId)) {
+      traceIds.add(traceId);
+    }
+  }
+
+  /**
+   * Returns a delivery's publish, or a publish's deliveries. Messages with equal content share an
+   * id, so time picks among them.
+   */
+  private List<Event> findCounterparts(Event event, long messageId) {
+    List<Event> events =
+        eventsByMessage.getOrDefault(messageId, List.of()).stream()
+            .sorted(Comparator.comparingLong(other -> other.position().startMicros()))
+            .toList();
+    if (event.kind() == EventKind.ENTRY) {
+      return events.stream()
+          .filter(other -> other.kind() != EventKind.ENTRY && mayPrecede(other, event))
+          .reduce((earlier, later) -> later)
+          .stream()
+          .toList();
+    }
+    List<Event> deliveries = new ArrayList<>();
+    boolean republished = false;
+    for (Event other : events) {
+      if (other.kind() != EventKind.ENTRY) {
+        republished |= other.position().startMicros() > event.position().startMicros();
+      } else if (mayPrecede(event, other)
+          && deliveries.size() < (republished ? 1 : MAX_DELIVERY_COUNT)) {
+        deliveries.add(other);
+      }
+    }
+    return deliveries;
+  }
+
+  private static boolean mayPrecede(Event publish, Event delivery) {
+    return publish.position().startMicros() - publish.task().clockUncertaintyMicros()
+        <= delivery.position().startMicros() + delivery.task().clockUncertaintyMicros();
+  }
+}

@@ -1,0 +1,139 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.window.Completeness;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Witness;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a witness's windows are complete and whether a trace is whole. */
+final class TraceCompleteness {
+  /** How long after a trace's last known event its detached work is still waited for. */
+  private static final long SETTLE_MICROS = 250_000;
+
+  private TraceCompleteness() {}
+
+  static Completeness judgeWitness(Witness witness, WindowView view) {
+    Completeness windows =
+        view.judgeWindows(
+            witness.startMicros(),
+            witness.endMicros(),
+            defect -> defect.affectsResource(witness.signature().patternId(), witness.keyHash()));
+    return windows.state() == Completeness.State.COMPLETE && !witness.missingEvidence().isEmpty()
+        ? new Completeness(Completeness.State.INCOMPLETE, witness.missingEvidence())
+        : windows;
+  }
+
+  /**
+   * Judges the windows of a non-empty trace, for its emitters and for the patterns that it
+   * accesses.
+   */
+  static Completeness judgeWindows(Trace trace, WindowView view) {
+    Set<Long> emitterIds =
+        trace.events().stream()
+            .map(event -> event.origin().emitterId())
+            .collect(Collectors.toSet());
+    Set<Long> patternIds = listPatternIds(trace.events());
+    return view.judgeWindows(
+        getStartMicros(trace),
+        getEndMicros(trace),
+        defect ->
+            switch (defect.scope()) {
+              case ALL -> true;
+              case PATTERNS ->
+                  emitterIds.contains(defect.evidence().emitterId())
+                      || !Collections.disjoint(patternIds, defect.ids());
+              case KEYS -> false;
+            });
+  }
+
+  /** Returns the losses of any emitter that could explain a missing part of a non-empty trace. */
+  static List<MissingEvidence> listLosses(Trace trace, WindowView view) {
+    return view.judgeWindows(
+            getStartMicros(trace),
+            getEndMicros(trace),
+            defect -> defect.scope() != WindowDefect.Scope.KEYS)
+        .missingEvidence();
+  }
+
+  /**
+   * Returns a description of the first event that the other events imply and {@code trace} lacks,
+   * or null. Entries and calls are recorded when they end, so it may still be in progress.
+   */
+  static @Nullable String findMissingPart(Trace trace) {
+    if (trace.findRootEntry().isEmpty()) {
+      return "its root entry";
+    }
+    Map<StepPath, Event> events = new HashMap<>();
+    trace.events().forEach(event -> events.put(event.getPath(), event));
+    for (Event event : trace.events()) {
+      StepPath path = event.getPath();
+      if (event.kind() == EventKind.ENTRY) {
+        if (path.depth() > 1 && !events.containsKey(path.getPrefix(path.depth() - 1))) {
+          return "the call to " + event.origin().service() + " at step " + path;
+        }
+      } else if (!hasEnclosingEntry(event, events)) {
+        return "the entry of " + event.origin().service() + " that encloses step " + path;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the end of the last call that got no reply and whose callee may still run, or 0. */
+  static long getAbandonedCallMicros(Trace trace) {
+    return trace.events().stream()
+        .filter(
+            event ->
+                event.kind() == EventKind.CALL
+                    && event.operation().completion() != Completion.REPLIED)
+        .filter(call -> trace.findEvent(call.getPath().appendStep(0)).isEmpty())
+        .mapToLong(call -> call.position().endMicros())
+        .max()
+        .orElse(0);
+  }
+
+  static Set<Long> listPatternIds(List<Event> events) {
+    return events.stream()
+        .flatMap(event -> event.accesses().stream())
+        .map(access -> KeyPattern.hashPattern(access.resource().key()))
+        .collect(Collectors.toSet());
+  }
+
+  static long getStartMicros(Trace trace) {
+    return trace.events().stream()
+        .mapToLong(event -> event.position().traceStartMicros())
+        .min()
+        .orElseThrow();
+  }
+
+  private static long getEndMicros(Trace trace) {
+    return trace.events().stream()
+            .mapToLong(event -> event.position().endMicros())
+            .max()
+            .orElseThrow()
+        + SETTLE_MICROS;
+  }
+
+  private static boolean hasEnclosingEntry(Event event, Map<StepPath, Event> events) {
+    for (int depth = event.getPath().depth() - 1; depth >= 0; depth--) {
+      Event entry = events.get(event.getPath().getPrefix(depth).appendStep(0));
+      if (entry != null && entry.kind() == EventKind.ENTRY) {
+        return entry.origin().emitterId() == event.origin().emitterId();
+      }
+    }
+    return false;
+  }
+}

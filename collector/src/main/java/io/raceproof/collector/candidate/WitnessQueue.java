@@ -1,0 +1,104 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.window.Completeness;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.analysis.window.Windows;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent witnesses of one signature, class and anomaly. An open or incomplete witness never
+ * delays a complete one. Confined to the collector's thread.
+ */
+final class WitnessQueue {
+  /** One witness per window, for longer than the default window deadline. */
+  private static final int MAX_WITNESS_COUNT = 20;
+
+  private final List<Witness> witnesses = new ArrayList<>();
+  private long occurrenceCount;
+  private long nextOfferMicros;
+  private long nextIncompleteOfferMicros;
+  private boolean offered;
+
+  void addWitness(Witness witness, long count) {
+    occurrenceCount += count;
+    int lastIndex = witnesses.size() - 1;
+    if (lastIndex > 0
+        && Windows.getStart(witnesses.get(lastIndex).endMicros())
+            == Windows.getStart(witness.endMicros())) {
+      witnesses.remove(lastIndex);
+    } else if (witnesses.size() == MAX_WITNESS_COUNT) {
+      // The oldest are decided first and the newest are retained longest.
+      witnesses.remove(MAX_WITNESS_COUNT / 2);
+    }
+    witnesses.add(witness);
+  }
+
+  boolean isDue(long monotonicMicros) {
+    return monotonicMicros >= nextOfferMicros;
+  }
+
+  /**
+   * Whether the controller has never heard of these witnesses, so that the log must retain them.
+   */
+  boolean isPinned() {
+    return !offered;
+  }
+
+  boolean isEmpty() {
+    return witnesses.isEmpty();
+  }
+
+  long getEarliestStartMicros() {
+    return witnesses.stream().mapToLong(Witness::startMicros).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns an offer of the newest complete witness, or else of an incomplete one, or null. */
+  @Nullable WitnessOffer findOffer(WindowView view, long monotonicMicros) {
+    WitnessOffer incompleteOffer = null;
+    for (int index = witnesses.size() - 1; index >= 0; index--) {
+      Witness witness = witnesses.get(index);
+      Completeness.State state = TraceCompleteness.judgeWitness(witness, view).state();
+      if (state == Completeness.State.COMPLETE) {
+        return new WitnessOffer(witness, true, occurrenceCount);
+      }
+      if (state == Completeness.State.INCOMPLETE && monotonicMicros >= nextIncompleteOfferMicros) {
+        incompleteOffer = new WitnessOffer(witness, false, occurrenceCount);
+      }
+    }
+    return incompleteOffer;
+  }
+
+  void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
+    offered = true;
+    occurrenceCount -= offer.occurrenceCount();
+    long retryMicros =
+        monotonicMicros
+            + TimeUnit.MILLISECONDS.toMicros(
+                Math.min(decision.retryAfterMillis(), TimeUnit.DAYS.toMillis(1)));
+    if (offer.complete()) {
+      nextOfferMicros = retryMicros;
+    } else {
+      nextIncompleteOfferMicros = retryMicros;
+    }
+    if (decision.accepted() || !offer.complete()) {
+      witnesses.remove(offer.witness());
+    }
+  }
+
+  /** Shortens the backoff of an offer whose candidate turned out to be incomplete. */
+  void retryBy(long monotonicMicros) {
+    nextOfferMicros = Math.min(nextOfferMicros, monotonicMicros);
+  }
+
+  void removeWitnessesBefore(long micros) {
+    if (!isPinned()) {
+      witnesses.removeIf(witness -> witness.startMicros() < micros);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.raceproof.collector.ingest;
+
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.replication.Replicator;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.wire.Frame;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The collector's side of the emitter protocol. Each batch is acknowledged after all its copies are
+ * fsynced, or is refused. Confined to the collector's thread.
+ */
+public final class Ingestor {
+  private static final int MIN_RETRY_MILLIS = 400;
+  private static final int RETRY_SPREAD_MILLIS = 800;
+  private static final int MAX_PORT = 65_535;
+
+  private final Peers peers;
+  private final Admission admission;
+  private final Replicator replicator;
+  private final Scheduler scheduler;
+  private final Consumer<EmitterRegistration> onRegistration;
+  private final Map<EmitterLink, Long> emitterIds = new LinkedHashMap<>();
+  private Frame.Welcome welcome = new Frame.Welcome(List.of());
+  private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
+  private long acknowledgedEventCount;
+
+  public Ingestor(
+      Peers peers,
+      Admission admission,
+      Replicator replicator,
+      Scheduler scheduler,
+      Consumer<EmitterRegistration> onRegistration) {
+    this.peers = peers;
+    this.admission = admission;
+    this.replicator = replicator;
+    this.scheduler = scheduler;
+    this.onRegistration = onRegistration;
+  }
+
+  /**
+   * Handles {@code frame}, or throws {@link FormatException} if it violates the protocol. The
+   * transport has checked a hello's token.
+   */
+  public void handleFrame(EmitterLink link, Frame frame) {
+    Long emitterId = emitterIds.get(link);
+    if (frame instanceof Frame.BatchData data && emitterId != null) {
+      handleBatch(link, emitterId, Batch.decode(data.batch()));
+    } else if (frame instanceof Frame.ClockProbe probe) {
+      link.sendFrame(new Frame.ClockReply(probe.sentLocalMicros(), scheduler.getWallMicros()));
+    } else if (frame instanceof Frame.Hello hello && emitterId == null) {
+      handleHello(link, hello);
+    } else {
+      throw new FormatException(
+          "unexpected "
+              + frame.getClass().getSimpleName()
+              + " frame "
+              + (emitterId == null ? "before" : "after")
+              + " the hello");
+    }
+  }
+
+  public void handleDisconnect(EmitterLink link) {
+    emitterIds.remove(link);
+  }
+
+  /** Tells the emitters of the new map's collectors. */
+  public void startEpoch() {
+    welcome =
+        new Frame.Welcome(
+            peers.getMap().collectors().stream()
+                .filter(member -> peers.isActive(member.incarnation()))
+                .map(Member::dataAddress)
+                .toList());
+    emitterIds.keySet().forEach(link -> link.sendFrame(welcome));
+  }
+
+  public void announceSampling() {
+    if (!admission.getSampling().equals(announcedSampling)) {
+      announcedSampling = admission.getSampling();
+      emitterIds.keySet().forEach(link -> link.sendFrame(announcedSampling));
+    }
+  }
+
+  /**
+   * Closes a part of the excess connections, so that a new or restarted collector gets its share.
+   */
+  public void rebalanceConnections() {
+    int excessCount = admission.countExcessConnections(emitterIds.size());
+    if (excessCount > 0) {
+      emitterIds.keySet().stream().limit(1 + excessCount / 8).toList().forEach(this::closeLink);
+    }
+  }
+
+  public int getConnectionCount() {
+    return emitterIds.size();
+  }
+
+  public long getAcknowledgedEventCount() {
+    return acknowledgedEventCount;
+  }
+
+  private void handleHello(EmitterLink link, Frame.Hello hello) {
+    if (hello.probePort() > MAX_PORT) {
+      throw new FormatException("probePort " + hello.probePort() + " exceeds " + MAX_PORT);
+    }
+    // Windows must wait for the emitter even if no collector accepts its batches.
+    onRegistration.accept(
+        new EmitterRegistration(
+            hello.origin(),
+            hello.startMicros(),
+            hello.probePort() == 0 ? "" : link.getRemoteHost() + ":" + hello.probePort()));
+    Refusal refusal = admission.findRefusal();
+    if (refusal != null && refusal != Refusal.OVERLOADED) {
+      link.closeLink();
+      return;
+    }
+    emitterIds.put(link, hello.origin().emitterId());
+    link.sendFrame(welcome);
+    if (admission.isSampling()) {
+      link.sendFrame(admission.getSampling());
+    }
+  }
+
+  private void handleBatch(EmitterLink link, long emitterId, Batch batch) {
+    BatchHeader header = batch.header();
+    long sequence = header.id().sequence();
+    if (header.id().emitterId() != emitterId || sequence < 0) {
+      throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
+    }
+    Refusal refusal = admission.findRefusal();
+    if (refusal != null) {
+      refuseBatch(link, sequence, refusal);
+      return;
+    }
+    replicator.storeBatch(
+        batch,
+        () -> {
+          acknowledgedEventCount += header.eventCount();
+          link.sendFrame(new Frame.Ack(sequence));
+        },
+        () -> refuseBatch(link, sequence, Refusal.LOG_FULL));
+  }
+
+  /**
+   * Also closes the connection, which makes the emitter fail over, unless no collector is better
+   * off.
+   */
+  private void refuseBatch(EmitterLink link, long sequence, Refusal refusal) {
+    int retryMillis =
+        MIN_RETRY_MILLIS
+            + Math.floorMod(
+                Hashing.combineHashes(sequence, scheduler.getMonotonicMicros()),
+                RETRY_SPREAD_MILLIS);
+    link.sendFrame(new Frame.Refused(sequence, retryMillis, refusal.getDescription()));
+    if (refusal == Refusal.OVERLOADED) {
+      admission.recordOverload();
+    }
+    if (refusal != Refusal.OVERLOADED || !admission.isClusterOverloaded()) {
+      closeLink(link);
+    }
+  }
+
+  private void closeLink(EmitterLink link) {
+    emitterIds.remove(link);
+    link.closeLink();
+  }
+}

@@ -1,0 +1,147 @@
+package io.raceproof.collector.io;
+
+import io.raceproof.collector.platform.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Segments as files in one directory, which a lock reserves for this process. Only the writing
+ * thread touches the open segment; reads are thread-safe.
+ */
+public final class FileDisk implements Disk, Closeable {
+  private static final String SUFFIX = ".segment";
+  private static final int WRITE_BUFFER_BYTES = 1 << 20;
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+  private @Nullable FileChannel openChannel;
+  private long openSegmentId;
+  private boolean directorySynced;
+
+  public FileDisk(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory.toAbsolutePath());
+    syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
+    lockChannel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockChannel.tryLock() == null) {
+      lockChannel.close();
+      throw new IOException("log directory " + directory + " is locked by another collector");
+    }
+  }
+
+  @Override
+  public List<Long> listSegments() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("\\d{18}\\" + SUFFIX))
+          .map(name -> Long.valueOf(name.replace(SUFFIX, "")))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void appendBytes(long segmentId, List<ByteBuffer> parts) throws IOException {
+    FileChannel channel = openSegment(segmentId);
+    writeBuffer.clear();
+    for (ByteBuffer part : parts) {
+      for (int offset = part.position(); offset < part.limit(); ) {
+        int count = Math.min(part.limit() - offset, writeBuffer.remaining());
+        writeBuffer.put(part.slice(offset, count));
+        offset += count;
+        if (!writeBuffer.hasRemaining()) {
+          flushBuffer(channel);
+        }
+      }
+    }
+    flushBuffer(channel);
+  }
+
+  @Override
+  public void syncSegment(long segmentId) throws IOException {
+    openSegment(segmentId).force(false);
+    if (!directorySynced) {
+      syncDirectory(directory);
+      directorySynced = true;
+    }
+  }
+
+  @Override
+  public byte[] readBytes(long segmentId, int offset, int length) throws IOException {
+    try (java.io.RandomAccessFile file =
+        new java.io.RandomAccessFile(getPath(segmentId).toFile(), "r")) {
+      byte[] bytes = new byte[(int) Math.max(0, Math.min(length, file.length() - offset))];
+      file.seek(offset);
+      file.readFully(bytes);
+      return bytes;
+    }
+  }
+
+  @Override
+  public void deleteSegment(long segmentId) throws IOException {
+    Files.deleteIfExists(getPath(segmentId));
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockChannel) {
+      closeSegment();
+    }
+  }
+
+  private FileChannel openSegment(long segmentId) throws IOException {
+    if (openChannel == null || openSegmentId != segmentId) {
+      closeSegment();
+      openChannel =
+          FileChannel.open(
+              getPath(segmentId), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      openSegmentId = segmentId;
+      directorySynced = false;
+    }
+    return openChannel;
+  }
+
+  private void closeSegment() throws IOException {
+    FileChannel channel = openChannel;
+    openChannel = null;
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void flushBuffer(FileChannel channel) throws IOException {
+    writeBuffer.flip();
+    while (writeBuffer.hasRemaining()) {
+      channel.write(writeBuffer);
+    }
+    writeBuffer.clear();
+  }
+
+  private Path getPath(long segmentId) {
+    return directory.resolve(String.format(Locale.ROOT, "%018d%s", segmentId, SUFFIX));
+  }
+
+  private static void syncDirectory(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

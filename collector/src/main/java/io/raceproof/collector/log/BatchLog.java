@@ -1,0 +1,237 @@
+package io.raceproof.collector.log;
+
+import io.raceproof.collector.platform.Disk;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.batch.Batch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A segmented append-only log with group commit. The index holds only fsynced records. A segment
+ * gets no more appends after a restart or a failed write, so a torn tail never precedes new data.
+ * Confined to the collector's thread, except {@link #readBatch}.
+ */
+public final class BatchLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final long SEGMENT_MICROS = 5_000_000;
+  private static final long COMMIT_INTERVAL_MICROS = 50_000;
+
+  /** Left free for the controller's state, which may share the volume. */
+  private static final long RESERVED_BYTES = 256L << 20;
+
+  private record Append(
+      LogRecord record, Batch batch, Consumer<LogEntry> onDurable, Runnable onFailure) {}
+
+  private final Disk disk;
+  private final Scheduler scheduler;
+  private final Worker writer;
+  private final long maxBytes;
+  private final List<Segment> segments = new ArrayList<>();
+  private List<Append> queue = new ArrayList<>();
+  private @Nullable Segment openSegment;
+  private long openedMicros;
+  private long nextSegmentId;
+  private long nextCommitMicros;
+  private boolean commitPending;
+  private long pendingBytes;
+  private long storedBytes;
+  private long writtenBytes;
+  private long freeBytes;
+
+  /**
+   * Opens the log and indexes every intact record. Those count as owned: their partners are
+   * unknown.
+   */
+  public BatchLog(Platform platform, long maxBytes) throws IOException {
+    this.disk = platform.disk();
+    this.scheduler = platform.scheduler();
+    this.writer = platform.createWorker("log");
+    this.maxBytes = maxBytes;
+    this.freeBytes = disk.getFreeBytes();
+    for (long segmentId : disk.listSegments()) {
+      recoverSegment(segmentId);
+    }
+  }
+
+  /** Appends {@code batch} in the next group commit, then runs one of the callbacks. */
+  public void appendBatch(
+      Batch batch, long receivedMicros, Consumer<LogEntry> onDurable, Runnable onFailure) {
+    LogRecord record = new LogRecord(receivedMicros, batch.bytes());
+    queue.add(new Append(record, batch, onDurable, onFailure));
+    pendingBytes += record.getLength();
+    scheduleCommit();
+  }
+
+  /**
+   * Returns the batch of {@code entry}, or null if it is unreadable. Blocks; call it from a worker.
+   */
+  public @Nullable Batch readBatch(LogEntry entry) {
+    try {
+      LogRecord record =
+          LogRecord.decodeRecord(
+              disk.readBytes(entry.segmentId, entry.offset, entry.getLength()), 0);
+      return record == null ? null : Batch.decode(record.batch());
+    } catch (IOException e) {
+      LOGGER.debug("Reading {} from segment {} failed", entry.getBatchId(), entry.segmentId, e);
+      return null;
+    }
+  }
+
+  /** Returns the entries created at or after {@code fromMicros} that {@code filter} accepts. */
+  public List<LogEntry> listEntries(long fromMicros, Predicate<LogEntry> filter) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (Segment segment : segments) {
+      if (segment.lastCreatedMicros >= fromMicros) {
+        for (LogEntry entry : segment.entries) {
+          if (entry.getCreatedMicros() >= fromMicros && filter.test(entry)) {
+            entries.add(entry);
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
+  public List<LogEntry> listEntries(Predicate<LogEntry> filter) {
+    return listEntries(Long.MIN_VALUE, filter);
+  }
+
+  /** Deletes the segments whose batches were all received before {@code micros}. */
+  public void deleteBefore(long micros) {
+    if (!commitPending && openSegment != null && openSegment.lastReceivedMicros < micros) {
+      openSegment = null;
+    }
+    List<Segment> expired =
+        segments.stream()
+            .filter(segment -> segment != openSegment && segment.lastReceivedMicros < micros)
+            .toList();
+    segments.removeAll(expired);
+    for (Segment segment : expired) {
+      segment.entries.forEach(LogEntry::markDeleted);
+      storedBytes -= segment.length;
+    }
+    writer.submitTask(
+        () -> {
+          for (Segment segment : expired) {
+            disk.deleteSegment(segment.id);
+          }
+          return disk.getFreeBytes();
+        },
+        bytes -> freeBytes = bytes,
+        failure -> LOGGER.warn("Deleting expired segments failed: {}", failure.toString()));
+  }
+
+  public boolean isFull() {
+    return storedBytes + pendingBytes >= maxBytes || freeBytes - pendingBytes < RESERVED_BYTES;
+  }
+
+  /** Returns the bytes that wait for a commit. */
+  public long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  private void scheduleCommit() {
+    if (!commitPending && !queue.isEmpty()) {
+      commitPending = true;
+      scheduler.scheduleTask(
+          Math.max(0, nextCommitMicros - scheduler.getMonotonicMicros()), this::startCommit);
+    }
+  }
+
+  private void startCommit() {
+    long now = scheduler.getMonotonicMicros();
+    nextCommitMicros = now + COMMIT_INTERVAL_MICROS;
+    if (openSegment == null
+        || openSegment.length >= SEGMENT_BYTES
+        || now - openedMicros >= SEGMENT_MICROS) {
+      openSegment = new Segment(nextSegmentId++);
+      openedMicros = now;
+      segments.add(openSegment);
+    }
+    Segment segment = openSegment;
+    List<Append> group = queue;
+    queue = new ArrayList<>();
+    writer.submitTask(
+        () -> {
+          disk.appendBytes(
+              segment.id,
+              group.stream().flatMap(append -> append.record.encodeParts().stream()).toList());
+          disk.syncSegment(segment.id);
+          return true;
+        },
+        durable -> finishCommit(segment, group, durable),
+        failure -> {
+          LOGGER.warn(
+              "Writing {} batches to segment {} failed: {}",
+              group.size(),
+              segment.id,
+              failure.toString());
+          openSegment = null;
+          // The log counts as full until the next retention pass measures the free space.
+          freeBytes = 0;
+          finishCommit(segment, group, false);
+        });
+  }
+
+  private void finishCommit(Segment segment, List<Append> group, boolean durable) {
+    for (Append append : group) {
+      int length = append.record.getLength();
+      pendingBytes -= length;
+      if (durable) {
+        LogEntry entry = segment.addEntry(segment.length, append.record, append.batch);
+        segment.length += length;
+        storedBytes += length;
+        writtenBytes += length;
+        freeBytes -= length;
+        append.onDurable.accept(entry);
+      } else {
+        append.onFailure.run();
+      }
+    }
+    commitPending = false;
+    scheduleCommit();
+  }
+
+  private void recoverSegment(long segmentId) throws IOException {
+    byte[] bytes = disk.readBytes(segmentId, 0, Integer.MAX_VALUE);
+    Segment segment = new Segment(segmentId);
+    int skippedBytes = 0;
+    while (segment.length < bytes.length) {
+      LogRecord record = LogRecord.decodeRecord(bytes, segment.length);
+      if (record == null) {
+        skippedBytes++;
+        segment.length++;
+      } else {
+        segment.addEntry(segment.length, record, Batch.decode(record.batch())).markOwned();
+        segment.length += record.getLength();
+      }
+    }
+    if (skippedBytes > 0) {
+      LOGGER.warn(
+          "Skipped {} bytes of segment {} that are torn, corrupt or not of format version {}",
+          skippedBytes,
+          segmentId,
+          LogRecord.FORMAT_VERSION);
+    }
+    segments.add(segment);
+    storedBytes += segment.length;
+    nextSegmentId = segmentId + 1;
+  }
+}

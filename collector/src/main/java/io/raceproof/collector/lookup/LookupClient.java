@@ -1,0 +1,124 @@
+package io.raceproof.collector.lookup;
+
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Asks every collector of one epoch for the events of some ids. A lookup fails if the epoch changes
+ * or a collector does not answer. Confined to the collector's thread.
+ */
+public final class LookupClient {
+  private static final long RETRY_MICROS = 2_000_000;
+
+  private record Lookup(
+      PeerMessage.LookupRequest request,
+      Map<Long, PeerMessage.LookupReply> replies,
+      Consumer<LookupResult> onResult,
+      Runnable onFailure) {}
+
+  private final Peers peers;
+  private final Scheduler scheduler;
+  private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
+  private long nextRequestId;
+
+  public LookupClient(Peers peers, Scheduler scheduler) {
+    this.peers = peers;
+    this.scheduler = scheduler;
+  }
+
+  public void startLookup(
+      List<LookupKey> keys, Consumer<LookupResult> onResult, Runnable onFailure) {
+    startRequest(
+        new PeerMessage.LookupRequest(peers.getEpoch(), nextRequestId++, keys, false),
+        onResult,
+        onFailure);
+  }
+
+  public int getPendingCount() {
+    return lookups.size();
+  }
+
+  public void startEpoch() {
+    List<Lookup> failed = List.copyOf(lookups.values());
+    lookups.clear();
+    failed.forEach(lookup -> lookup.onFailure.run());
+  }
+
+  public void handleReply(Member sender, PeerMessage.LookupReply reply) {
+    Lookup lookup = lookups.get(reply.requestId());
+    if (lookup == null) {
+      return;
+    }
+    lookup.replies.put(sender.incarnation(), reply);
+    if (lookup.replies.size() == peers.getMap().collectors().size()) {
+      lookups.remove(reply.requestId());
+      finishLookup(lookup);
+    }
+  }
+
+  private void startRequest(
+      PeerMessage.LookupRequest request, Consumer<LookupResult> onResult, Runnable onFailure) {
+    Lookup lookup = new Lookup(request, new LinkedHashMap<>(), onResult, onFailure);
+    lookups.put(request.requestId(), lookup);
+    sendUntilAnswered(request.requestId());
+  }
+
+  private void sendUntilAnswered(long requestId) {
+    Lookup lookup = lookups.get(requestId);
+    if (lookup != null) {
+      peers.getMap().collectors().stream()
+          .filter(member -> !lookup.replies.containsKey(member.incarnation()))
+          .forEach(member -> peers.sendMessage(member, lookup.request));
+      scheduler.scheduleTask(RETRY_MICROS, () -> sendUntilAnswered(requestId));
+    }
+  }
+
+  private void finishLookup(Lookup lookup) {
+    Set<BatchId> unread = new LinkedHashSet<>();
+    lookup.replies.values().forEach(reply -> unread.addAll(reply.unreadBatches()));
+    lookup.replies.values().forEach(reply -> reply.readBatches().forEach(unread::remove));
+    if (!unread.isEmpty() && !lookup.request.includeReplicas()) {
+      startRequest(
+          new PeerMessage.LookupRequest(
+              peers.getEpoch(), nextRequestId++, lookup.request.keys(), true),
+          lookup.onResult,
+          lookup.onFailure);
+      return;
+    }
+    List<Event> events = new ArrayList<>();
+    Map<Long, PatternUsage> usages = new TreeMap<>();
+    for (PeerMessage.LookupReply reply : lookup.replies.values()) {
+      events.addAll(reply.events());
+      reply
+          .patternUsages()
+          .forEach(usage -> usages.merge(usage.patternId(), usage, PatternUsage::merge));
+    }
+    List<MissingEvidence> missing =
+        unread.stream()
+            .map(
+                id ->
+                    new MissingEvidence(
+                        MissingEvidence.Cause.PARTIAL_TRACE,
+                        id.emitterId(),
+                        id.sequence(),
+                        id.sequence(),
+                        "a batch has no readable copy, or lies past the size limit of a trace"))
+            .toList();
+    lookup.onResult.accept(new LookupResult(events, missing, List.copyOf(usages.values())));
+  }
+}

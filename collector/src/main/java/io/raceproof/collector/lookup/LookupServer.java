@@ -1,0 +1,154 @@
+package io.raceproof.collector.lookup;
+
+import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.LogEntry;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers lookups from the log: the in-memory filters select batches, and a worker decompresses
+ * them. Confined to the collector's thread.
+ */
+public final class LookupServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LookupServer.class);
+  private static final int MAX_TRACE_BATCH_COUNT = 1024;
+  private static final int MAX_MESSAGE_BATCH_COUNT = 128;
+  private static final int MAX_MESSAGE_EVENT_COUNT = 16;
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+  private static final int EVENT_OVERHEAD_BYTES = 1024;
+
+  private record RequestId(long incarnation, long requestId) {}
+
+  private final BatchLog log;
+  private final Peers peers;
+  private final Worker worker;
+  private final Supplier<List<PatternUsage>> patternUsages;
+  private final Set<RequestId> running = new HashSet<>();
+
+  public LookupServer(
+      BatchLog log, Peers peers, Worker worker, Supplier<List<PatternUsage>> patternUsages) {
+    this.log = log;
+    this.peers = peers;
+    this.worker = worker;
+    this.patternUsages = patternUsages;
+  }
+
+  public void handleRequest(Member sender, PeerMessage.LookupRequest request) {
+    RequestId id = new RequestId(sender.incarnation(), request.requestId());
+    if (!running.add(id)) {
+      return;
+    }
+    Set<LogEntry> entries = new LinkedHashSet<>();
+    List<BatchId> unread = new ArrayList<>();
+    for (LookupKey key : request.keys()) {
+      List<LogEntry> matches =
+          log.listEntries(
+              key.fromMicros(),
+              entry ->
+                  (entry.isOwned() || request.includeReplicas()) && entry.mayContain(key.id()));
+      matches.sort(
+          Comparator.comparingLong(entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())));
+      if (key.kind() == LookupKey.Kind.TRACE) {
+        matches.stream().limit(MAX_TRACE_BATCH_COUNT).forEach(entries::add);
+        matches.stream()
+            .skip(MAX_TRACE_BATCH_COUNT)
+            .forEach(entry -> unread.add(entry.getBatchId()));
+      } else {
+        matches.stream().limit(MAX_MESSAGE_BATCH_COUNT).forEach(entries::add);
+      }
+    }
+    List<PatternUsage> usages = patternUsages.get();
+    worker.submitTask(
+        () -> readEvents(request, entries, unread, usages),
+        reply -> {
+          running.remove(id);
+          peers.sendMessage(sender, reply);
+        },
+        failure -> {
+          running.remove(id);
+          LOGGER.warn("Lookup {} of {} failed", request.requestId(), sender.id(), failure);
+        });
+  }
+
+  private PeerMessage.LookupReply readEvents(
+      PeerMessage.LookupRequest request,
+      Set<LogEntry> entries,
+      List<BatchId> unread,
+      List<PatternUsage> usages) {
+    Set<Long> ids = request.keys().stream().map(LookupKey::id).collect(Collectors.toSet());
+    List<Event> events = new ArrayList<>();
+    List<Event> linkedEvents = new ArrayList<>();
+    List<BatchId> read = new ArrayList<>();
+    long replyBytes = 0;
+    for (LogEntry entry : entries) {
+      List<Event> matches = replyBytes > MAX_REPLY_BYTES ? null : readMatches(entry, ids);
+      if (matches == null) {
+        unread.add(entry.getBatchId());
+        continue;
+      }
+      read.add(entry.getBatchId());
+      for (Event event : matches) {
+        if (ids.contains(event.position().traceId())) {
+          events.add(event);
+          replyBytes +=
+              EVENT_OVERHEAD_BYTES
+                  + event.operation().request().length()
+                  + event.operation().response().length();
+        } else {
+          linkedEvents.add(event);
+        }
+      }
+    }
+    for (LookupKey key : request.keys()) {
+      linkedEvents.stream()
+          .filter(event -> event.messages().stream().anyMatch(link -> link.messageId() == key.id()))
+          .sorted(
+              Comparator.comparingLong(
+                  event -> Math.abs(event.position().startMicros() - key.nearMicros())))
+          .limit(MAX_MESSAGE_EVENT_COUNT)
+          .forEach(events::add);
+    }
+    return new PeerMessage.LookupReply(
+        request.epoch(), request.requestId(), events, read, unread, usages);
+  }
+
+  /**
+   * Returns the events of {@code entry} that carry one of {@code ids}, or null if it is unreadable.
+   */
+  private @Nullable List<Event> readMatches(LogEntry entry, Set<Long> ids) {
+    try {
+      Batch batch = log.readBatch(entry);
+      return batch == null
+          ? null
+          : batch.decodeEvents().stream()
+              .filter(
+                  event ->
+                      ids.contains(event.position().traceId())
+                          || event.messages().stream()
+                              .anyMatch(link -> ids.contains(link.messageId())))
+              .toList();
+    } catch (FormatException e) {
+      LOGGER.warn("The payload of {} is malformed: {}", entry.getBatchId(), e.getMessage());
+      return null;
+    }
+  }
+}

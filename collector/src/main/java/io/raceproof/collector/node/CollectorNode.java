@@ -1,0 +1,238 @@
+package io.raceproof.collector.node;
+
+import io.raceproof.analysis.window.Coverage;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.candidate.CandidatePipeline;
+import io.raceproof.collector.ingest.Admission;
+import io.raceproof.collector.ingest.Ingestor;
+import io.raceproof.collector.ingest.Refusal;
+import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.collector.lookup.LookupServer;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.PeerNetwork;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.replication.Replicator;
+import io.raceproof.collector.shuffle.ShardHost;
+import io.raceproof.collector.shuffle.Shuffler;
+import io.raceproof.collector.window.EmitterOwner;
+import io.raceproof.collector.window.WindowCounter;
+import io.raceproof.collector.window.WindowMonitor;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.WindowDefect;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A whole collector as one single-threaded state machine: it connects the components, routes peer
+ * messages through the epoch fence, and drives the timers. All I/O goes through {@link Platform}
+ * and {@link PeerNetwork}, so a simulation runs the same code.
+ */
+public final class CollectorNode {
+  private static final long TICK_MICROS = 100_000;
+  private static final long MAINTENANCE_MICROS = 1_000_000;
+
+  private final CollectorSettings settings;
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final BatchLog log;
+  private final Shuffler shuffler;
+  private final Replicator replicator;
+  private final Admission admission;
+  private final Ingestor ingestor;
+  private final ShardHost shards;
+  private final EmitterOwner owner;
+  private final WindowMonitor windows;
+  private final WindowCounter windowCounter;
+  private final LookupClient lookupClient;
+  private final LookupServer lookupServer;
+  private final CandidatePipeline candidates;
+  private final ControllerLink controller;
+  private final long startedMicros;
+
+  /** Recovers the log, which blocks. Nothing else happens before {@link #startTimers}. */
+  public CollectorNode(
+      Member self, CollectorSettings settings, Platform platform, PeerNetwork network)
+      throws IOException {
+    this.settings = settings;
+    scheduler = platform.scheduler();
+    startedMicros = scheduler.getMonotonicMicros();
+    peers =
+        new Peers(
+            self,
+            (receiver, message) -> {
+              if (receiver.incarnation() == self.incarnation()) {
+                scheduler.scheduleTask(0, () -> handleMessage(self, message));
+              } else {
+                network.sendMessage(receiver, message);
+              }
+            },
+            scheduler);
+    log = new BatchLog(platform, settings.maxLogBytes());
+    shuffler = new Shuffler(platform, settings, log, peers);
+    replicator = new Replicator(platform, settings, log, peers, shuffler);
+    shuffler.setUnreadableListener(replicator::reportUnreadable);
+    owner = new EmitterOwner(peers, platform, settings.getWindowDeadlineMicros());
+    windows = new WindowMonitor(peers);
+    windowCounter = new WindowCounter(peers, scheduler.getWallMicros());
+    lookupClient = new LookupClient(peers, scheduler);
+    candidates = new CandidatePipeline(platform, settings, lookupClient, windows::getView);
+    shards = new ShardHost(peers, settings, candidates::addWitness);
+    lookupServer =
+        new LookupServer(log, peers, platform.createWorker("lookup"), shards::listPatternUsages);
+    controller = new ControllerLink(platform, peers, owner, this::installMap, this::getStatus);
+    admission = new Admission(settings, peers, log, replicator, scheduler);
+    ingestor = new Ingestor(peers, admission, replicator, scheduler, controller::registerEmitter);
+  }
+
+  public void startTimers() {
+    scheduler.repeatTask(TICK_MICROS, this::runTick);
+    scheduler.repeatTask(MAINTENANCE_MICROS, this::runMaintenance);
+  }
+
+  public Ingestor getIngestor() {
+    return ingestor;
+  }
+
+  public void handleMessage(Member sender, PeerMessage message) {
+    if (message instanceof PeerMessage.CopyRequest request) {
+      replicator.handleRequest(sender, request);
+    } else if (message instanceof PeerMessage.CopyReply reply) {
+      replicator.handleReply(sender, reply);
+    } else if (message instanceof PeerMessage.CopiesLost loss) {
+      replicator.handleLoss(loss);
+    } else if (message instanceof PeerMessage.MapUpdate update) {
+      installMap(update.map());
+    } else if (message instanceof PeerMessage.Fenced fenced) {
+      if (fenced.epoch() < peers.getEpoch()) {
+        peers.sendMessage(sender, new PeerMessage.MapUpdate(peers.getMap()));
+      } else if (fenced.epoch() == peers.getEpoch()) {
+        handleFenced(sender, fenced);
+      }
+    }
+  }
+
+  private void handleFenced(Member sender, PeerMessage.Fenced message) {
+    if (message instanceof PeerMessage.ShuffleRequest request) {
+      shards.addChunks(request.chunks());
+      request.receipts().forEach(owner.getSeals()::addReceipt);
+      peers.sendMessage(sender, new PeerMessage.ShuffleReply(request.epoch(), request.roundId()));
+    } else if (message instanceof PeerMessage.ShuffleReply reply) {
+      shuffler.handleReply(sender, reply);
+    } else if (message instanceof PeerMessage.Progress progress) {
+      peers.recordProgress(sender, progress);
+    } else if (message instanceof PeerMessage.CoverageRequest request) {
+      peers.sendMessage(
+          sender,
+          new PeerMessage.CoverageReply(request.epoch(), owner.getView(request.fromMicros())));
+    } else if (message instanceof PeerMessage.CoverageReply reply) {
+      windows.handleReply(sender, reply);
+    } else if (message instanceof PeerMessage.LookupRequest request) {
+      lookupServer.handleRequest(sender, request);
+    } else if (message instanceof PeerMessage.LookupReply reply) {
+      lookupClient.handleReply(sender, reply);
+    }
+  }
+
+  private void installMap(ClusterMap map) {
+    if (map.epoch() <= peers.getEpoch()) {
+      return;
+    }
+    peers.setMap(map);
+    owner.startEpoch();
+    windows.startEpoch();
+    shards.startEpoch();
+    lookupClient.startEpoch();
+    replicator.startEpoch();
+    shuffler.startEpoch();
+    ingestor.startEpoch();
+    peers.broadcastMessage(new PeerMessage.MapUpdate(map));
+  }
+
+  private void runTick() {
+    controller.sendHeartbeatIfDue();
+    replicator.advanceCopies();
+    shuffler.sendRounds();
+    admission.updateLoad(shuffler.measureLagMicros());
+    ingestor.announceSampling();
+    shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
+    candidates.advanceWitnesses();
+    long awaitedMicros = candidates.getEarliestAwaitedMicros();
+    windows.pollCoverageIfDue(
+        Math.min(awaitedMicros, windowCounter.getOldestOpenMicros()),
+        awaitedMicros != Long.MAX_VALUE);
+    if (peers.isSelfMember()) {
+      peers.broadcastMessage(
+          new PeerMessage.Progress(
+              peers.getEpoch(),
+              shuffler.getProcessedMicros(),
+              owner.getSealedMicros(),
+              Math.min(
+                  peers.getMinimum(PeerMessage.Progress::sealedMicros),
+                  candidates.getEarliestPinnedMicros()),
+              replicator.isRepairing(),
+              admission.getLoad(ingestor.getConnectionCount())));
+    }
+  }
+
+  private void runMaintenance() {
+    owner.probeSilentEmitters();
+    ingestor.rebalanceConnections();
+    windowCounter.countWindows(addEviction(windows.getView()), scheduler.getWallMicros());
+    long recoveryMicros = TimeUnit.MICROSECONDS.convert(settings.recoveryTime());
+    long retainedMicros =
+        peers.getMinimum(PeerMessage.Progress::neededMicros) - settings.getRetentionMicros();
+    candidates.evictBefore(retainedMicros + recoveryMicros);
+    owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
+    // After a restart, peers that are still starting may hold the other half of a race.
+    boolean recovering = scheduler.getMonotonicMicros() - startedMicros < recoveryMicros;
+    log.deleteBefore(recovering ? 0 : retainedMicros);
+  }
+
+  private CollectorStatus getStatus() {
+    Refusal refusal = admission.findRefusal();
+    CollectorStatus.Ingestion ingestion =
+        new CollectorStatus.Ingestion(
+            ingestor.getConnectionCount(),
+            ingestor.getAcknowledgedEventCount(),
+            shuffler.getPendingEventCount(),
+            TimeUnit.MICROSECONDS.toMillis(
+                scheduler.getWallMicros() - shuffler.getProcessedMicros()),
+            log.getStoredBytes(),
+            log.getWrittenBytes(),
+            admission.isSampling(),
+            refusal == null ? "" : refusal.getDescription());
+    long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
+    List<WindowDefect> defects = addEviction(owner.getView(recentMicros)).coverage().defects();
+    boolean drained =
+        peers.isSelfDraining()
+            && replicator.getPendingBytes() == 0
+            && shuffler.getPendingEventCount() == 0
+            && candidates.getEarliestPinnedMicros() == Long.MAX_VALUE
+            && !replicator.isRepairing()
+            && peers.isEveryCollector(progress -> !progress.repairing());
+    return new CollectorStatus(
+        ingestion,
+        windowCounter.getCounts(),
+        owner.getSeals().listProgress(),
+        defects,
+        shards.listHotKeys(),
+        drained);
+  }
+
+  /** An eviction hides races but falsifies no witness, so it affects only the status. */
+  private WindowView addEviction(WindowView view) {
+    WindowDefect eviction = shards.findEviction();
+    return eviction == null || eviction.endMicros() < view.coverage().fromMicros()
+        ? view
+        : new WindowView(
+            view.coverage().mergeWith(new Coverage(0, Long.MAX_VALUE, List.of(eviction))),
+            view.expiredBeforeMicros());
+  }
+}

@@ -1,0 +1,119 @@
+package io.raceproof.collector.node;
+
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.collector.window.EmitterOwner;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.HeartbeatReply;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends heartbeats, and repeats what they carry until the controller has stored it. Ingestion never
+ * waits for it. Confined to the collector's thread.
+ */
+final class ControllerLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
+  private static final long INTERVAL_MICROS = 450_000;
+  private static final long STATUS_INTERVAL_MICROS = 900_000;
+
+  private final Platform platform;
+  private final Peers peers;
+  private final EmitterOwner owner;
+  private final Consumer<ClusterMap> onMap;
+  private final Supplier<CollectorStatus> statuses;
+  private final Worker worker;
+  private final Set<EmitterRegistration> registrations = new LinkedHashSet<>();
+  private long assignmentEpoch;
+  private long rosterVersion = -1;
+  private long nextHeartbeatMicros;
+  private long nextStatusMicros;
+  private boolean sending;
+  private boolean reachable = true;
+
+  ControllerLink(
+      Platform platform,
+      Peers peers,
+      EmitterOwner owner,
+      Consumer<ClusterMap> onMap,
+      Supplier<CollectorStatus> statuses) {
+    this.platform = platform;
+    this.peers = peers;
+    this.owner = owner;
+    this.onMap = onMap;
+    this.statuses = statuses;
+    this.worker = platform.createWorker("heartbeat");
+  }
+
+  void registerEmitter(EmitterRegistration registration) {
+    registrations.add(registration);
+  }
+
+  void sendHeartbeatIfDue() {
+    long now = platform.scheduler().getMonotonicMicros();
+    if (sending || (now < nextHeartbeatMicros && (registrations.isEmpty() || !reachable))) {
+      return;
+    }
+    sending = true;
+    nextHeartbeatMicros = now + INTERVAL_MICROS;
+    CollectorStatus status = null;
+    if (now >= nextStatusMicros) {
+      nextStatusMicros = now + STATUS_INTERVAL_MICROS;
+      status = statuses.get();
+    }
+    CollectorHeartbeat heartbeat =
+        new CollectorHeartbeat(
+            peers.getSelf(),
+            assignmentEpoch,
+            rosterVersion,
+            List.copyOf(registrations),
+            owner.listRetirements(),
+            owner.getSeals().listNewPatterns(),
+            status);
+    long sentMicros = platform.scheduler().getWallMicros();
+    worker.submitTask(
+        () -> platform.registry().sendHeartbeat(heartbeat),
+        reply -> handleReply(heartbeat, reply, sentMicros),
+        this::handleFailure);
+  }
+
+  private void handleReply(CollectorHeartbeat heartbeat, HeartbeatReply reply, long sentMicros) {
+    sending = false;
+    reachable = true;
+    heartbeat.registrations().forEach(registrations::remove);
+    owner.confirmRetirements(heartbeat.retirements());
+    HeartbeatReply.Assignment assignment = reply.assignment();
+    if (assignment != null) {
+      assignmentEpoch = assignment.map().epoch();
+      rosterVersion = assignment.rosterVersion();
+      onMap.accept(assignment.map());
+    }
+    // A peer may have passed on a newer map, to which this roster does not apply.
+    if (assignmentEpoch == peers.getEpoch()) {
+      if (assignment != null) {
+        owner.getSeals().setRoster(assignment.roster(), assignment.servicePatterns());
+      }
+      owner.getSeals().confirmRoster(sentMicros);
+    }
+  }
+
+  private void handleFailure(Exception failure) {
+    sending = false;
+    if (reachable && assignmentEpoch > 0) {
+      LOGGER.warn(
+          "The heartbeat failed; continuing on map epoch {}: {}",
+          peers.getEpoch(),
+          failure.toString());
+    }
+    reachable = false;
+  }
+}

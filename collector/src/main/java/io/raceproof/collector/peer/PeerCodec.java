@@ -1,0 +1,90 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.analysis.window.BatchReceipt;
+import io.raceproof.protocol.batch.BatchHeaderCodec;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.json.Json;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The bytes of a {@link PeerMessage}: a type code, then binary fields for the messages that carry
+ * batches or accesses, and JSON for the others.
+ */
+public final class PeerCodec {
+  private static final int FIRST_TYPE_CODE = 33;
+
+  /** In order of type code. */
+  private static final List<Class<? extends PeerMessage>> TYPES =
+      List.of(
+          PeerMessage.CopyRequest.class,
+          PeerMessage.CopyReply.class,
+          PeerMessage.CopiesLost.class,
+          PeerMessage.MapUpdate.class,
+          PeerMessage.ShuffleRequest.class,
+          PeerMessage.ShuffleReply.class,
+          PeerMessage.Progress.class,
+          PeerMessage.CoverageRequest.class,
+          PeerMessage.CoverageReply.class,
+          PeerMessage.LookupRequest.class,
+          PeerMessage.LookupReply.class);
+
+  private PeerCodec() {}
+
+  /**
+   * Writes the start of {@code message} and returns the rest, which the caller appends without
+   * copying it twice.
+   */
+  public static Bytes writeMessage(ByteWriter writer, PeerMessage message) {
+    writer.writeByte(FIRST_TYPE_CODE + TYPES.indexOf(message.getClass()));
+    Bytes rest;
+    if (message instanceof PeerMessage.CopyRequest request) {
+      writer.writeVarLong(request.copyId());
+      writer.writeLong(request.receivedMicros());
+      rest = request.batch();
+    } else if (message instanceof PeerMessage.ShuffleRequest request) {
+      writer.writeVarLong(request.epoch());
+      writer.writeVarLong(request.roundId());
+      writer.writeList(
+          request.receipts(),
+          receipt -> {
+            BatchHeaderCodec.writeHeader(writer, receipt.header());
+            writer.writeLong(receipt.receivedMicros());
+            writer.writeList(receipt.patternIds(), writer::writeLong);
+          });
+      rest = request.chunks();
+    } else {
+      rest = Bytes.wrap(Json.encodeValue(message));
+    }
+    writer.writeVarLong(rest.length());
+    return rest;
+  }
+
+  public static PeerMessage readMessage(ByteReader reader) {
+    int code = reader.readByte();
+    if (code < FIRST_TYPE_CODE || code >= FIRST_TYPE_CODE + TYPES.size()) {
+      throw new FormatException("unknown peer message type " + code);
+    }
+    Class<? extends PeerMessage> type = TYPES.get(code - FIRST_TYPE_CODE);
+    if (type == PeerMessage.CopyRequest.class) {
+      return new PeerMessage.CopyRequest(
+          reader.readVarLong(), reader.readLong(), reader.readBytes());
+    }
+    if (type == PeerMessage.ShuffleRequest.class) {
+      long epoch = reader.readVarLong();
+      long roundId = reader.readVarLong();
+      List<BatchReceipt> receipts =
+          reader.readList(
+              () ->
+                  new BatchReceipt(
+                      BatchHeaderCodec.readHeader(reader),
+                      reader.readLong(),
+                      Set.copyOf(reader.readList(reader::readLong))));
+      return new PeerMessage.ShuffleRequest(epoch, roundId, reader.readBytes(), receipts);
+    }
+    return Json.decodeValue(reader.readBytes().unwrap(), type);
+  }
+}

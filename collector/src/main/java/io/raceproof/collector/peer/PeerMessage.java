@@ -1,0 +1,94 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.analysis.window.BatchReceipt;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.List;
+
+/** A message between collectors. Handling any of them twice is harmless. */
+public sealed interface PeerMessage {
+  /** A message that only a collector with the same map epoch accepts. */
+  sealed interface Fenced extends PeerMessage {
+    long epoch();
+  }
+
+  /** Asks the receiver to store the second copy of {@code batch}. */
+  record CopyRequest(long copyId, long receivedMicros, Bytes batch) implements PeerMessage {}
+
+  /** Answers copy requests, after their fsync if {@code stored}. */
+  record CopyReply(List<Long> copyIds, boolean stored) implements PeerMessage {}
+
+  /** Asks whoever holds another copy of these batches to take them over. */
+  record CopiesLost(List<BatchId> batchIds) implements PeerMessage {}
+
+  /** Passes on a map, so that collectors converge on one epoch without the controller. */
+  record MapUpdate(ClusterMap map) implements PeerMessage {}
+
+  /**
+   * The receiver's share of one shuffle round.
+   *
+   * @param chunks for each batch, its accesses in the receiver's partitions
+   * @param receipts for the receiver's emitters, the batches that earlier rounds delivered
+   *     completely
+   */
+  record ShuffleRequest(long epoch, long roundId, Bytes chunks, List<BatchReceipt> receipts)
+      implements Fenced {}
+
+  record ShuffleReply(long epoch, long roundId) implements Fenced {}
+
+  /**
+   * A collector's watermarks, sent to all collectors at each tick.
+   *
+   * @param processedMicros the sender has delivered the accesses and the receipt of each batch that
+   *     it owns and that was received before this time
+   * @param sealedMicros the aggregated seal of the sender's emitters, without the silent ones
+   * @param neededMicros the earliest time that the sender's shards or candidates have not passed
+   * @param repairing whether the sender owns a batch that has lost its second copy
+   */
+  record Progress(
+      long epoch,
+      long processedMicros,
+      long sealedMicros,
+      long neededMicros,
+      boolean repairing,
+      Load load)
+      implements Fenced {}
+
+  /**
+   * The load on one collector.
+   *
+   * @param overloaded whether it has just refused a batch for lack of capacity
+   * @param samplingUntilMicros until when it asks the fleet to sample; 0 if it does not
+   */
+  record Load(int connectionCount, boolean overloaded, long samplingUntilMicros) {}
+
+  record CoverageRequest(long epoch, long fromMicros) implements Fenced {}
+
+  /** The windows as far as the sender's emitters decide them. */
+  record CoverageReply(long epoch, WindowView view) implements Fenced {}
+
+  /**
+   * Asks for events from the batches that the receiver owns or, with {@code includeReplicas},
+   * stores.
+   */
+  record LookupRequest(long epoch, long requestId, List<LookupKey> keys, boolean includeReplicas)
+      implements Fenced {}
+
+  /**
+   * The events that one collector found.
+   *
+   * @param unreadBatches matching batches that are corrupt or past the lookup's limits
+   */
+  record LookupReply(
+      long epoch,
+      long requestId,
+      List<Event> events,
+      List<BatchId> readBatches,
+      List<BatchId> unreadBatches,
+      List<PatternUsage> patternUsages)
+      implements Fenced {}
+}

@@ -1,0 +1,9 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.protocol.cluster.Member;
+
+/** Carries messages between collectors. It may lose, delay, duplicate and reorder them. */
+public interface PeerNetwork {
+  /** Sends {@code message} to the incarnation that {@code receiver} names, without blocking. */
+  void sendMessage(Member receiver, PeerMessage message);
+}

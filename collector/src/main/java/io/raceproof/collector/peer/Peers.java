@@ -1,0 +1,114 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.Member;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One collector's view of the cluster: the newest map that it knows, and every collector's progress
+ * under that map. Confined to the collector's thread.
+ */
+public final class Peers {
+  private static final long SILENCE_MICROS = 2_000_000;
+
+  private record Report(PeerMessage.Progress progress, long monotonicMicros) {}
+
+  private final Member self;
+  private final PeerNetwork network;
+  private final Scheduler scheduler;
+  private final Map<Long, Report> reports = new HashMap<>();
+  private ClusterMap map = ClusterMap.EMPTY;
+  private Set<Long> activeIncarnations = Set.of();
+
+  public Peers(Member self, PeerNetwork network, Scheduler scheduler) {
+    this.self = self;
+    this.network = network;
+    this.scheduler = scheduler;
+  }
+
+  public Member getSelf() {
+    return self;
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
+  public long getEpoch() {
+    return map.epoch();
+  }
+
+  public void setMap(ClusterMap newMap) {
+    map = newMap;
+    Set<String> ownerIds = Set.copyOf(map.partitionOwners());
+    activeIncarnations =
+        map.collectors().stream()
+            .filter(member -> ownerIds.contains(member.id()))
+            .map(Member::incarnation)
+            .collect(Collectors.toSet());
+    reports.clear();
+  }
+
+  public boolean isSelfMember() {
+    return map.findCollector(self.incarnation()).isPresent();
+  }
+
+  /** Whether {@code incarnation} owns partitions, so that it is neither dead nor draining. */
+  public boolean isActive(long incarnation) {
+    return activeIncarnations.contains(incarnation);
+  }
+
+  public boolean isSelfDraining() {
+    return isSelfMember() && !isActive(self.incarnation());
+  }
+
+  public void sendMessage(Member receiver, PeerMessage message) {
+    network.sendMessage(receiver, message);
+  }
+
+  /** Sends {@code message} to every collector of the map, this one included. */
+  public void broadcastMessage(PeerMessage message) {
+    map.collectors().forEach(member -> network.sendMessage(member, message));
+  }
+
+  public void recordProgress(Member sender, PeerMessage.Progress progress) {
+    reports.put(sender.incarnation(), new Report(progress, scheduler.getMonotonicMicros()));
+  }
+
+  /** Returns the minimum of {@code field} over all collectors, or 0 until all have reported. */
+  public long getMinimum(ToLongFunction<PeerMessage.Progress> field) {
+    long minimum = map.collectors().isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Member member : map.collectors()) {
+      Report report = reports.get(member.incarnation());
+      minimum = Math.min(minimum, report == null ? 0 : field.applyAsLong(report.progress));
+    }
+    return minimum;
+  }
+
+  /** Whether every collector has reported progress that {@code condition} accepts. */
+  public boolean isEveryCollector(Predicate<PeerMessage.Progress> condition) {
+    return getMinimum(progress -> condition.test(progress) ? 1 : 0) == 1;
+  }
+
+  /** Returns the latest progress of the responsive collectors that own partitions. */
+  public Stream<PeerMessage.Progress> streamProgress() {
+    return map.collectors().stream()
+        .filter(member -> isResponsive(member) && isActive(member.incarnation()))
+        .map(member -> Objects.requireNonNull(reports.get(member.incarnation())).progress);
+  }
+
+  /** Whether {@code member} has recently reported progress. */
+  public boolean isResponsive(Member member) {
+    Report report = reports.get(member.incarnation());
+    return report != null
+        && report.monotonicMicros > scheduler.getMonotonicMicros() - SILENCE_MICROS;
+  }
+}

@@ -1,0 +1,26 @@
+package io.raceproof.collector.platform;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The segment files of one log. Calls block; one thread writes while others read. */
+public interface Disk {
+  /** Returns the ids of the existing segments in ascending order. */
+  List<Long> listSegments() throws IOException;
+
+  /**
+   * Appends {@code parts} to the newest segment, or to a new one. A crash may lose or tear them.
+   */
+  void appendBytes(long segmentId, List<ByteBuffer> parts) throws IOException;
+
+  /** Makes the segment and everything appended to it survive a power loss. */
+  void syncSegment(long segmentId) throws IOException;
+
+  /** Returns {@code length} bytes, or fewer at the end of the segment. */
+  byte[] readBytes(long segmentId, int offset, int length) throws IOException;
+
+  void deleteSegment(long segmentId) throws IOException;
+
+  long getFreeBytes() throws IOException;
+}

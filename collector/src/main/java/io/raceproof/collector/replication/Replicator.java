@@ -1,0 +1,271 @@
+package io.raceproof.collector.replication;
+
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.LogEntry;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.collector.shuffle.Shuffler;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.Member;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps two durable copies of every retained batch, and at least one live owner. When a collector
+ * dies or drains, each holder of a surviving copy takes over the batch and copies it again.
+ * Confined to the collector's thread.
+ */
+public final class Replicator {
+  private static final int REPAIR_BYTES = 4 << 20;
+
+  private final BatchLog log;
+  private final Peers peers;
+  private final Shuffler shuffler;
+  private final CollectorSettings settings;
+  private final Scheduler scheduler;
+  private final Worker reader;
+  private final CopySender sender;
+  private final Deque<LogEntry> repairQueue = new ArrayDeque<>();
+  private final Set<LogEntry> unrepaired = new HashSet<>();
+  private final Map<Member, List<Long>> storedCopyIds = new LinkedHashMap<>();
+  private final List<BatchId> unreadableIds = new ArrayList<>();
+  private final Set<Long> seenIncarnations = new HashSet<>();
+  private long repairBytesInFlight;
+
+  public Replicator(
+      Platform platform, CollectorSettings settings, BatchLog log, Peers peers, Shuffler shuffler) {
+    this.log = log;
+    this.peers = peers;
+    this.shuffler = shuffler;
+    this.settings = settings;
+    this.scheduler = platform.scheduler();
+    this.reader = platform.createWorker("repair");
+    this.sender = new CopySender(peers, scheduler);
+  }
+
+  /** Stores an emitter's batch. Runs {@code onDurable} once every configured copy is fsynced. */
+  public void storeBatch(Batch batch, Runnable onDurable, Runnable onFailure) {
+    long receivedMicros = scheduler.getWallMicros();
+    PendingBatch pending = new PendingBatch(onDurable);
+    log.appendBatch(
+        batch,
+        receivedMicros,
+        entry -> {
+          takeOwnership(entry, batch);
+          pending.entry = entry;
+          pending.completeCopy();
+        },
+        onFailure);
+    if (settings.copyCount() > 1) {
+      sender.sendCopy(
+          batch.bytes(),
+          receivedMicros,
+          incarnation -> {
+            pending.partnerIncarnation = incarnation;
+            pending.completeCopy();
+          });
+    }
+  }
+
+  public void handleRequest(Member primary, PeerMessage.CopyRequest request) {
+    Runnable refuse =
+        () ->
+            peers.sendMessage(primary, new PeerMessage.CopyReply(List.of(request.copyId()), false));
+    // The margin over the emitters' limit lets accepted batches finish before new ones start.
+    if (log.isFull()
+        || log.getPendingBytes() > 2 * settings.getQueueBytes()
+        || peers.isSelfDraining()) {
+      refuse.run();
+      return;
+    }
+    Batch batch = Batch.decode(request.batch());
+    log.appendBatch(
+        batch,
+        request.receivedMicros(),
+        entry -> {
+          entry.setPartnerIncarnation(primary.incarnation());
+          if (hasLostPartner(entry)) {
+            takeOwnership(entry, batch);
+            queueRepair(entry);
+          }
+          confirmCopy(primary, request.copyId());
+        },
+        refuse);
+  }
+
+  public void handleReply(Member peer, PeerMessage.CopyReply reply) {
+    sender.handleReply(peer, reply);
+  }
+
+  /**
+   * Has the other holders of {@code entry}'s batch take it over, because this copy is unreadable.
+   */
+  public void reportUnreadable(LogEntry entry) {
+    if (!entry.isDeleted()) {
+      unreadableIds.add(entry.getBatchId());
+    }
+  }
+
+  public void handleLoss(PeerMessage.CopiesLost loss) {
+    Set<BatchId> ids = Set.copyOf(loss.batchIds());
+    for (LogEntry entry :
+        log.listEntries(entry -> !entry.isOwned() && ids.contains(entry.getBatchId()))) {
+      entry.markOwned();
+      shuffler.replayBatch(entry);
+      queueRepair(entry);
+    }
+  }
+
+  /**
+   * Takes over the batches of departed collectors. Call it before the shuffler starts the epoch.
+   */
+  public void startEpoch() {
+    // Any collector that this process has seen alive may hold the other copy of a recovered batch.
+    boolean repairsRecovered =
+        seenIncarnations.removeIf(incarnation -> !peers.isActive(incarnation))
+            || peers.isSelfDraining();
+    for (LogEntry entry :
+        log.listEntries(
+            entry ->
+                hasLostPartner(entry)
+                    || (repairsRecovered
+                        && entry.getPartnerIncarnation() == LogEntry.NO_PARTNER))) {
+      entry.markOwned();
+      queueRepair(entry);
+    }
+    sender.rotateTarget();
+  }
+
+  /** Resends overdue copies and continues the repair. */
+  public void advanceCopies() {
+    peers.getMap().collectors().stream()
+        .filter(peers::isResponsive)
+        .map(Member::incarnation)
+        .filter(peers::isActive)
+        .forEach(seenIncarnations::add);
+    if (!unreadableIds.isEmpty()) {
+      peers.broadcastMessage(new PeerMessage.CopiesLost(List.copyOf(unreadableIds)));
+      unreadableIds.clear();
+    }
+    sender.rotateTarget();
+    List<LogEntry> entries = new ArrayList<>();
+    while (!repairQueue.isEmpty()
+        && (repairQueue.getFirst().isDeleted()
+            || (sender.hasTarget() && repairBytesInFlight < REPAIR_BYTES))) {
+      LogEntry entry = repairQueue.removeFirst();
+      if (entry.isDeleted()) {
+        unrepaired.remove(entry);
+      } else {
+        entries.add(entry);
+        repairBytesInFlight += entry.getLength();
+      }
+    }
+    entries.forEach(
+        entry ->
+            reader.submitTask(
+                () -> Optional.ofNullable(log.readBatch(entry)),
+                batch ->
+                    batch.ifPresentOrElse(
+                        intact -> repairEntry(entry, intact), () -> finishRepair(entry)),
+                failure -> finishRepair(entry)));
+  }
+
+  /** Whether a new batch could get all its copies. */
+  public boolean canStoreCopies() {
+    return settings.copyCount() == 1 || sender.hasTarget();
+  }
+
+  public boolean isRepairing() {
+    return !unrepaired.isEmpty();
+  }
+
+  /** Returns the bytes of new batches that wait for the slower of the two copies. */
+  public long getPendingBytes() {
+    return Math.max(log.getPendingBytes(), sender.getPendingBytes() - repairBytesInFlight);
+  }
+
+  private void takeOwnership(LogEntry entry, Batch batch) {
+    entry.markOwned();
+    shuffler.addBatch(entry, batch);
+  }
+
+  /** Answers all requests of one group commit in one message per peer. */
+  private void confirmCopy(Member primary, long copyId) {
+    if (storedCopyIds.isEmpty()) {
+      scheduler.scheduleTask(
+          0,
+          () -> {
+            storedCopyIds.forEach(
+                (member, ids) -> peers.sendMessage(member, new PeerMessage.CopyReply(ids, true)));
+            storedCopyIds.clear();
+          });
+    }
+    storedCopyIds.computeIfAbsent(primary, unused -> new ArrayList<>()).add(copyId);
+  }
+
+  private boolean hasLostPartner(LogEntry entry) {
+    return entry.getPartnerIncarnation() != LogEntry.NO_PARTNER
+        && !peers.isActive(entry.getPartnerIncarnation());
+  }
+
+  private void assignPartner(LogEntry entry, long incarnation) {
+    entry.setPartnerIncarnation(incarnation);
+    if (hasLostPartner(entry)) {
+      queueRepair(entry);
+    }
+  }
+
+  private void queueRepair(LogEntry entry) {
+    if (unrepaired.add(entry)) {
+      repairQueue.add(entry);
+    }
+  }
+
+  private void repairEntry(LogEntry entry, Batch batch) {
+    sender.sendCopy(
+        batch.bytes(),
+        entry.getReceivedMicros(),
+        incarnation -> {
+          finishRepair(entry);
+          assignPartner(entry, incarnation);
+        });
+  }
+
+  private void finishRepair(LogEntry entry) {
+    repairBytesInFlight -= entry.getLength();
+    unrepaired.remove(entry);
+  }
+
+  /** A new batch whose copies complete in either order. */
+  private final class PendingBatch {
+    final Runnable onDurable;
+    int missingCopyCount = settings.copyCount();
+    @Nullable LogEntry entry;
+    long partnerIncarnation = LogEntry.NO_PARTNER;
+
+    PendingBatch(Runnable onDurable) {
+      this.onDurable = onDurable;
+    }
+
+    void completeCopy() {
+      if (--missingCopyCount == 0) {
+        assignPartner(Objects.requireNonNull(entry), partnerIncarnation);
+        onDurable.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.raceproof.collector.shuffle;
+
+import io.raceproof.analysis.shard.ResourceShard;
+import io.raceproof.analysis.shard.WitnessListener;
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.PatternUsage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the shards of this collector's partitions. The partitions acquired in one epoch share a
+ * shard, which started empty then, is rebuilt by that epoch's replay and sees each batch once.
+ * Confined to the collector's thread.
+ */
+public final class ShardHost {
+  private static final int HOT_KEY_COUNT = 10;
+
+  private static final class Shard {
+    final long epoch;
+    final ResourceShard resources;
+    final BatchIdSet batchIds = new BatchIdSet();
+
+    long idsExpiredMicros;
+    boolean acceptsChunk;
+
+    Shard(long epoch, ResourceShard resources) {
+      this.epoch = epoch;
+      this.resources = resources;
+    }
+  }
+
+  private final Peers peers;
+  private final CollectorSettings settings;
+  private final WitnessListener listener;
+  private final Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
+  private List<Shard> shards = List.of();
+
+  public ShardHost(Peers peers, CollectorSettings settings, WitnessListener listener) {
+    this.peers = peers;
+    this.settings = settings;
+    this.listener = listener;
+  }
+
+  public void startEpoch() {
+    ClusterMap map = peers.getMap();
+    List<Integer> owned =
+        IntStream.range(0, map.partitionOwners().size())
+            .filter(partition -> map.partitionOwners().get(partition).equals(peers.getSelf().id()))
+            .boxed()
+            .toList();
+    List<Shard> next = new ArrayList<>();
+    Arrays.fill(shardsByPartition, null);
+    owned.stream()
+        .collect(Collectors.groupingBy(map.partitionEpochs()::get))
+        .forEach(
+            (epoch, partitions) -> {
+              long memoryBytes = settings.memoryBytes() / 2 * partitions.size() / owned.size();
+              Shard shard =
+                  shards.stream()
+                      .filter(existing -> existing.epoch == epoch)
+                      .findFirst()
+                      .orElseGet(
+                          () ->
+                              new Shard(
+                                  epoch,
+                                  new ResourceShard(
+                                      TimeUnit.MICROSECONDS.convert(settings.horizon()),
+                                      memoryBytes,
+                                      listener)));
+
+              partitions.forEach(partition -> shardsByPartition[partition] = shard);
+              next.add(shard);
+            });
+    shards = next;
+  }
+
+  /** Adds the chunks that a {@link ChunkWriter} of the current epoch wrote for this collector. */
+  public void addChunks(Bytes chunks) {
+    for (ByteReader reader = new ByteReader(chunks); reader.remaining() > 0; ) {
+      long emitterId = reader.readLong();
+      long sequence = reader.readVarLong();
+      long shuffledEpoch = reader.readVarLong();
+      for (Shard shard : shards) {
+        shard.acceptsChunk =
+            shard.epoch > shuffledEpoch && shard.batchIds.addId(emitterId, sequence);
+      }
+      for (int count = reader.readCount(); count > 0; count--) {
+        AccessRecord access = AccessRecord.readFrom(reader);
+        Shard shard = shardsByPartition[ClusterMap.getPartition(access.keyHash())];
+        if (shard.acceptsChunk) {
+          shard.resources.addAccess(access);
+        }
+      }
+    }
+  }
+
+  /** Analyzes the accesses before {@code sealedMicros}. */
+  public void advanceWatermark(long sealedMicros) {
+    for (Shard shard : shards) {
+      shard.resources.advanceTo(sealedMicros);
+      if (sealedMicros > shard.idsExpiredMicros + 4 * settings.getRetentionMicros()) {
+        shard.idsExpiredMicros = sealedMicros;
+        shard.batchIds.expireOldIds();
+      }
+    }
+  }
+
+  /** Returns the time in which accesses may miss a conflict because memory ran out, or null. */
+  public @Nullable WindowDefect findEviction() {
+    long evictedMicros =
+        shards.stream()
+            .mapToLong(shard -> shard.resources.getEvictedThroughMicros())
+            .max()
+            .orElse(0);
+    MissingEvidence evidence =
+        new MissingEvidence(
+            MissingEvidence.Cause.EVICTED,
+            0,
+            -1,
+            -1,
+            peers.getSelf().id()
+                + " evicts accesses before the horizon; it needs a larger heap or more collectors");
+    return evictedMicros == 0
+        ? null
+        : new WindowDefect(
+            evidence,
+            evictedMicros,
+            evictedMicros + TimeUnit.MICROSECONDS.convert(settings.horizon()),
+            WindowDefect.Scope.ALL,
+            Set.of(),
+            true);
+  }
+
+  public List<PatternUsage> listPatternUsages() {
+    return shards.stream().flatMap(shard -> shard.resources.listPatternUsages().stream()).toList();
+  }
+
+  public List<CollectorStatus.HotKey> listHotKeys() {
+    return shards.stream()
+        .flatMap(shard -> shard.resources.listHotKeys().stream())
+        .map(key -> new CollectorStatus.HotKey(key.keyHash(), "", (long) key.accessesPerSecond()))
+        .sorted(Comparator.comparingLong(CollectorStatus.HotKey::accessesPerSecond).reversed())
+        .limit(HOT_KEY_COUNT)
+        .toList();
+  }
+}

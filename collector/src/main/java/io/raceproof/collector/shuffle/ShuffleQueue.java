@@ -1,0 +1,139 @@
+package io.raceproof.collector.shuffle;
+
+import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.LogEntry;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.batch.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owned batches that wait for a shuffle round, oldest first. It caches their content up to a
+ * limit and reads the rest back from the log. Confined to the collector's thread.
+ */
+final class ShuffleQueue {
+  /** A batch on its way through the shuffle. */
+  static final class Item {
+    final LogEntry entry;
+    final long queuedMicros;
+
+    /** Whether a change of epoch queued the batch again. */
+    final boolean replayed;
+
+    /** Whether the item's latest round could read the batch. */
+    boolean readable;
+
+    private @Nullable Batch batch;
+    private boolean loaded;
+
+    Item(LogEntry entry, long queuedMicros, boolean replayed) {
+      this.entry = entry;
+      this.queuedMicros = queuedMicros;
+      this.replayed = replayed;
+    }
+  }
+
+  private final BatchLog log;
+  private final Worker reader;
+  private final long maxCachedBytes;
+  private final Deque<Item> items = new ArrayDeque<>();
+  private long cachedBytes;
+  private boolean reading;
+
+  ShuffleQueue(BatchLog log, Worker reader, long maxCachedBytes) {
+    this.log = log;
+    this.reader = reader;
+    this.maxCachedBytes = maxCachedBytes;
+  }
+
+  void addItem(Item item, @Nullable Batch batch) {
+    items.add(item);
+    if (batch != null && cachedBytes < maxCachedBytes) {
+      cacheBatch(item, batch);
+    }
+  }
+
+  /**
+   * Queues every owned batch of the log, keeping the items that are queued or in {@code
+   * unfinished}.
+   */
+  void replayLog(List<Item> unfinished, long monotonicMicros) {
+    Map<LogEntry, Item> all = new LinkedHashMap<>();
+    Stream.concat(unfinished.stream(), items.stream()).forEach(item -> all.put(item.entry, item));
+    log.listEntries(LogEntry::isOwned)
+        .forEach(entry -> all.putIfAbsent(entry, new Item(entry, monotonicMicros, true)));
+    items.clear();
+    all.values().stream()
+        .sorted(Comparator.comparingLong(item -> item.entry.getReceivedMicros()))
+        .forEach(items::add);
+  }
+
+  @Nullable Item peekFirst() {
+    return items.peekFirst();
+  }
+
+  boolean hasLoadedItem() {
+    return !items.isEmpty() && items.getFirst().loaded;
+  }
+
+  /**
+   * Removes about {@code maxBytes} of loaded items. An unreadable one is passed with a null batch.
+   */
+  void drainItems(long maxBytes, BiConsumer<Item, @Nullable Batch> consumer) {
+    for (long bytes = 0; bytes < maxBytes && hasLoadedItem(); ) {
+      Item item = items.removeFirst();
+      bytes += item.entry.getLength();
+      cachedBytes -= item.entry.getLength();
+      consumer.accept(item, item.batch);
+      item.batch = null;
+      item.loaded = false;
+    }
+  }
+
+  /**
+   * Reads the uncached batches among the first {@code maxBytes}, if any, then runs {@code
+   * onLoaded}.
+   */
+  void prefetchItems(long maxBytes, Runnable onLoaded) {
+    List<Item> missing = new ArrayList<>();
+    long bytes = 0;
+    for (Iterator<Item> iterator = items.iterator();
+        !reading && bytes < maxBytes && iterator.hasNext(); ) {
+      Item item = iterator.next();
+      bytes += item.entry.getLength();
+      if (!item.loaded) {
+        missing.add(item);
+      }
+    }
+    if (missing.isEmpty()) {
+      return;
+    }
+    reading = true;
+    reader.submitTask(
+        () -> missing.stream().map(item -> Optional.ofNullable(log.readBatch(item.entry))).toList(),
+        batches -> {
+          for (int index = 0; index < missing.size(); index++) {
+            cacheBatch(missing.get(index), batches.get(index).orElse(null));
+          }
+          reading = false;
+          onLoaded.run();
+        },
+        failure -> reading = false);
+  }
+
+  private void cacheBatch(Item item, @Nullable Batch batch) {
+    item.batch = batch;
+    item.loaded = true;
+    cachedBytes += item.entry.getLength();
+  }
+}

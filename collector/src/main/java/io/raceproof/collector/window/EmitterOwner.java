@@ -1,0 +1,87 @@
+package io.raceproof.collector.window;
+
+import io.raceproof.analysis.window.SealAggregator;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.Retirement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Owns the seals of the emitters in this collector's partitions, and probes the silent ones for
+ * evidence of death. Confined to the collector's thread.
+ */
+public final class EmitterOwner {
+  private static final long PROBE_AFTER_MICROS = 1_500_000;
+
+  private final Peers peers;
+  private final Platform platform;
+  private final long deadlineMicros;
+  private final Map<Long, Retirement> refusals = new LinkedHashMap<>();
+  private SealAggregator seals;
+
+  public EmitterOwner(Peers peers, Platform platform, long deadlineMicros) {
+    this.peers = peers;
+    this.platform = platform;
+    this.deadlineMicros = deadlineMicros;
+    this.seals = new SealAggregator(deadlineMicros);
+  }
+
+  /** Discards all receipts: they say nothing about the shards of the new epoch. */
+  public void startEpoch() {
+    seals = new SealAggregator(deadlineMicros);
+  }
+
+  /** Returns the current epoch's seals. */
+  public SealAggregator getSeals() {
+    return seals;
+  }
+
+  public long getSealedMicros() {
+    return seals.getSealedThroughMicros(getProcessedMicros());
+  }
+
+  /** Returns the windows from {@code fromMicros} on, as far as the owned emitters decide them. */
+  public WindowView getView(long fromMicros) {
+    long processedMicros = getProcessedMicros();
+    return new WindowView(
+        seals.getCoverage(fromMicros, processedMicros), processedMicros - deadlineMicros);
+  }
+
+  public void probeSilentEmitters() {
+    for (EmitterRegistration emitter :
+        seals.listUnsealed(getProcessedMicros() - PROBE_AFTER_MICROS)) {
+      long emitterId = emitter.origin().emitterId();
+      if (!emitter.probeAddress().isEmpty() && !refusals.containsKey(emitterId)) {
+        platform
+            .probe()
+            .probeAddress(
+                emitter.probeAddress(),
+                () ->
+                    refusals.putIfAbsent(
+                        emitterId,
+                        new Retirement(
+                            emitterId,
+                            Retirement.Cause.PROBE_REFUSED,
+                            platform.scheduler().getWallMicros())));
+      }
+    }
+  }
+
+  public List<Retirement> listRetirements() {
+    return Stream.concat(seals.listShutdowns().stream(), refusals.values().stream()).toList();
+  }
+
+  public void confirmRetirements(List<Retirement> retirements) {
+    retirements.forEach(retirement -> refusals.remove(retirement.emitterId()));
+  }
+
+  private long getProcessedMicros() {
+    return peers.getMinimum(PeerMessage.Progress::processedMicros);
+  }
+}

@@ -1,0 +1,180 @@
+package io.raceproof.collector.simulation;
+
+import io.raceproof.analysis.window.Coverage;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.node.CollectorNode;
+import io.raceproof.collector.peer.PeerCodec;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.HeartbeatReply;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.witness.Candidate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** One machine that runs the real {@link CollectorNode} on a simulated platform. */
+final class SimulatedCollector implements CollectorRegistry, CandidateSink {
+  private static final int CODEC_SAMPLING_PERIOD = 64;
+
+  final String host;
+  final String dataAddress;
+  private final SimulatedCluster cluster;
+  private final List<SimulatedDisk> disks = new ArrayList<>();
+  SimulatedProcess process;
+  CollectorNode node;
+  long diskDelayMicros;
+  private Member member;
+
+  SimulatedCollector(SimulatedCluster cluster, String host) {
+    this.cluster = cluster;
+    this.host = host;
+    this.dataAddress = host + ":1";
+    installEmptyDisk();
+  }
+
+  void startProcess() {
+    process = new SimulatedProcess(cluster.queue);
+    process.setClockOffset(cluster.queue.random.nextLong(-10_000, 10_000));
+    member =
+        new Member(
+            host, cluster.queue.random.nextLong(), Set.of(Role.COLLECTOR), host, "", dataAddress);
+    Platform platform =
+        new Platform(
+            process,
+            name ->
+                process.createWorker(
+                    () ->
+                        cluster.network.drawDelayMicros()
+                            + (name.equals("log") ? diskDelayMicros : 0)),
+            getDisk(),
+            this::probeAddress,
+            this,
+            this);
+    try {
+      node = new CollectorNode(member, SimulatedCluster.SETTINGS, platform, this::sendMessage);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node.startTimers();
+  }
+
+  void losePower() {
+    process.killProcess();
+    getDisk().losePower(cluster.queue.random);
+  }
+
+  SimulatedDisk getDisk() {
+    return disks.get(disks.size() - 1);
+  }
+
+  void installDisk(SimulatedDisk disk) {
+    disks.add(disk);
+  }
+
+  void installEmptyDisk() {
+    installDisk(new SimulatedDisk(cluster.mutation != Mutation.NO_FSYNC));
+  }
+
+  /**
+   * Whether this machine has synced {@code batch}, also to a disk that a fault has replaced since.
+   */
+  boolean hasEverSynced(Batch batch) {
+    return disks.stream().anyMatch(disk -> disk.hasSynced(batch.bytes().unwrap()));
+  }
+
+  @Override
+  public HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat) throws IOException {
+    return callController(() -> cluster.controller.sendHeartbeat(heartbeat));
+  }
+
+  @Override
+  public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException {
+    return callController(() -> cluster.controller.offerWitnesses(offers));
+  }
+
+  @Override
+  public void submitCandidate(Candidate candidate) throws IOException {
+    callController(
+        () -> {
+          cluster.controller.submitCandidate(candidate);
+          return candidate;
+        });
+  }
+
+  private <T> T callController(Supplier<T> call) throws IOException {
+    if (!cluster.network.isReachable(host, SimulatedCluster.CONTROLLER_HOST)) {
+      throw new IOException("the request was lost");
+    }
+    T result = call.get();
+    if (!cluster.network.isReachable(SimulatedCluster.CONTROLLER_HOST, host)) {
+      throw new IOException("the reply was lost");
+    }
+    return result;
+  }
+
+  private void probeAddress(String address, Runnable onRefused) {
+    for (SimulatedEmitter emitter : cluster.emitters) {
+      if (address.startsWith(emitter.host + ":")
+          && !emitter.process.isAlive()
+          && cluster.network.isConnected(host, emitter.host)) {
+        process.scheduleTask(cluster.network.drawDelayMicros(), onRefused);
+      }
+    }
+  }
+
+  private void sendMessage(Member receiver, PeerMessage message) {
+    if (cluster.mutation == Mutation.NO_SECOND_COPY
+        && message instanceof PeerMessage.CopyRequest request) {
+      process.scheduleTask(
+          0,
+          () ->
+              node.handleMessage(
+                  receiver, new PeerMessage.CopyReply(List.of(request.copyId()), true)));
+      return;
+    }
+    Member sender = member;
+    PeerMessage delivered = transformMessage(message);
+    SimulatedCollector target = cluster.getCollector(receiver.dataAddress());
+    cluster.network.sendMessage(
+        host,
+        target.host,
+        () -> {
+          if (target.member.incarnation() == receiver.incarnation()) {
+            target.process.runTask(() -> target.node.handleMessage(sender, delivered));
+          }
+        });
+  }
+
+  private PeerMessage transformMessage(PeerMessage message) {
+    if (cluster.mutation == Mutation.NO_COMPLETENESS_GATE
+        && message instanceof PeerMessage.CoverageReply reply) {
+      Coverage coverage = reply.view().coverage();
+      return new PeerMessage.CoverageReply(
+          reply.epoch(),
+          new WindowView(
+              new Coverage(coverage.fromMicros(), coverage.throughMicros(), List.of()),
+              reply.view().expiredBeforeMicros()));
+    }
+    if (cluster.queue.random.nextInt(CODEC_SAMPLING_PERIOD) != 0) {
+      return message;
+    }
+    ByteWriter writer = new ByteWriter(256);
+    Bytes rest = PeerCodec.writeMessage(writer, message);
+    writer.writeRaw(rest.unwrap(), 0, rest.length());
+    return PeerCodec.readMessage(new ByteReader(writer.toBytes()));
+  }
+}

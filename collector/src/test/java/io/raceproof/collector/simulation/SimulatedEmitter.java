@@ -1,0 +1,213 @@
+package io.raceproof.collector.simulation;
+
+import io.raceproof.collector.ingest.EmitterLink;
+import io.raceproof.collector.ingest.Ingestor;
+import io.raceproof.emitter.EmitterSession;
+import io.raceproof.emitter.EmitterSettings;
+import io.raceproof.emitter.Transport;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.wire.Frame;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process that runs the real {@link EmitterSession} over simulated connections, and records its
+ * traffic.
+ */
+final class SimulatedEmitter implements Transport {
+  private static final long BUFFER_BYTES = 3 << 20;
+  private static final long MAX_CLOCK_SKEW_MICROS = 30_000;
+  private static final long RETRANSMIT_MICROS = 1_000_000;
+
+  final Origin origin;
+  final String host;
+  final long startMicros;
+  final SimulatedProcess process;
+  final EmitterSession session;
+
+  /** The sequence number of the batch that the network discards, or -1. */
+  long withheldSequence = -1;
+
+  long nextSequence;
+  private final SimulatedCluster cluster;
+  private @Nullable Connection connection;
+  private boolean stopping;
+
+  SimulatedEmitter(SimulatedCluster cluster, Origin origin) {
+    this.cluster = cluster;
+    this.origin = origin;
+    this.startMicros = cluster.queue.getNowMicros();
+    this.host = origin.instanceId();
+    process = new SimulatedProcess(cluster.queue);
+    process.setClockOffset(
+        cluster.queue.random.nextLong(-MAX_CLOCK_SKEW_MICROS, MAX_CLOCK_SKEW_MICROS));
+    List<String> addresses =
+        cluster.collectors.stream().map(collector -> collector.dataAddress).toList();
+    session =
+        new EmitterSession(
+            new EmitterSettings(origin, addresses, null, BUFFER_BYTES),
+            "",
+            new HybridClock(process::getWallMicros),
+            this);
+    process.repeatTask(
+        EmitterSession.TICK_MICROS,
+        () -> {
+          session.runTick();
+          if (session.isFinished()) {
+            process.killProcess();
+          }
+        });
+  }
+
+  boolean isRunning() {
+    return process.isAlive() && !stopping;
+  }
+
+  void emitEvent(Event event) {
+    if (isRunning()) {
+      cluster.history.emittedEvents.add(event);
+      session.getBuffer().emitEvent(event);
+    }
+  }
+
+  long readMicros() {
+    return session.getBuffer().getClock().readMicros();
+  }
+
+  void beginShutdown() {
+    stopping = true;
+    process.runTask(session::beginShutdown);
+  }
+
+  @Override
+  public void openConnection(String address) {
+    connection = new Connection(cluster.getCollector(address));
+  }
+
+  @Override
+  public void sendFrame(Frame frame) {
+    Connection current = connection;
+    if (frame instanceof Frame.BatchData data) {
+      Batch batch = Batch.decode(data.batch());
+      BatchId id = batch.header().id();
+      History.SentBatch sent =
+          cluster.history.batches.computeIfAbsent(id, unused -> new History.SentBatch(batch));
+      nextSequence = Math.max(nextSequence, id.sequence() + 1);
+      if (id.sequence() == withheldSequence) {
+        return;
+      }
+      current.sendUpstream(
+          () ->
+              sent.firstDeliveredMicros =
+                  Math.min(sent.firstDeliveredMicros, cluster.queue.getNowMicros()));
+    }
+    current.sendUpstream(() -> current.ingestor.handleFrame(current, frame));
+  }
+
+  @Override
+  public void closeConnection() {
+    Connection closed = connection;
+    connection = null;
+    if (closed != null) {
+      closed.sendUpstream(() -> closed.ingestor.handleDisconnect(closed));
+    }
+  }
+
+  @Override
+  public int getProbePort() {
+    return 1;
+  }
+
+  /** One direction of a connection. Like TCP, it keeps the order and stalls during a partition. */
+  private final class Pipe {
+    private final Deque<Runnable> deliveries = new ArrayDeque<>();
+    private final String collectorHost;
+    private final SimulatedProcess receiver;
+
+    Pipe(String collectorHost, SimulatedProcess receiver) {
+      this.collectorHost = collectorHost;
+      this.receiver = receiver;
+    }
+
+    void addDelivery(Runnable delivery) {
+      if (deliveries.isEmpty()) {
+        cluster.queue.scheduleTask(cluster.network.drawDelayMicros(), this::deliverAll);
+      }
+      deliveries.add(delivery);
+    }
+
+    private void deliverAll() {
+      if (!cluster.network.isConnected(host, collectorHost)) {
+        cluster.queue.scheduleTask(RETRANSMIT_MICROS, this::deliverAll);
+        return;
+      }
+      while (!deliveries.isEmpty()) {
+        receiver.runTask(deliveries.remove());
+      }
+    }
+  }
+
+  private final class Connection implements EmitterLink {
+    final Ingestor ingestor;
+    private final Pipe upstream;
+    private final Pipe downstream;
+    private boolean closed;
+
+    Connection(SimulatedCollector collector) {
+      ingestor = collector.node.getIngestor();
+      upstream = new Pipe(collector.host, collector.process);
+      downstream = new Pipe(collector.host, process);
+    }
+
+    @Override
+    public String getRemoteHost() {
+      return host;
+    }
+
+    @Override
+    public void sendFrame(Frame frame) {
+      if (frame instanceof Frame.Ack ack) {
+        History.SentBatch sent =
+            cluster.history.batches.get(new BatchId(origin.emitterId(), ack.sequence()));
+        PromiseChecker.checkAcknowledgement(cluster, sent.batch);
+        sendDownstream(
+            () ->
+                sent.acknowledgedMicros =
+                    Math.min(sent.acknowledgedMicros, cluster.queue.getNowMicros()));
+      }
+      sendDownstream(() -> session.handleFrame(frame, process.getWallMicros()));
+    }
+
+    @Override
+    public void closeLink() {
+      sendDownstream(session::handleDisconnect);
+      closed = true;
+    }
+
+    void sendUpstream(Runnable delivery) {
+      upstream.addDelivery(
+          () -> {
+            if (!closed) {
+              delivery.run();
+            }
+          });
+    }
+
+    private void sendDownstream(Runnable delivery) {
+      if (!closed) {
+        downstream.addDelivery(
+            () -> {
+              if (equals(connection)) {
+                delivery.run();
+              }
+            });
+      }
+    }
+  }
+}

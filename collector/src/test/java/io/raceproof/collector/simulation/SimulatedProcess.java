@@ -1,0 +1,93 @@
+package io.raceproof.collector.simulation;
+
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** One incarnation of a process, with its own clock. It can be paused and killed. */
+final class SimulatedProcess implements Scheduler {
+  private final EventQueue queue;
+  private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
+  private long clockOffsetMicros;
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedProcess(EventQueue queue) {
+    this.queue = queue;
+  }
+
+  @Override
+  public long getWallMicros() {
+    return queue.getNowMicros() + clockOffsetMicros;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return queue.getNowMicros() - EventQueue.START_MICROS;
+  }
+
+  @Override
+  public void scheduleTask(long delayMicros, Runnable task) {
+    queue.scheduleTask(delayMicros, () -> runTask(task));
+  }
+
+  void runTask(Runnable task) {
+    if (alive && paused) {
+      deferredTasks.add(task);
+    } else if (alive) {
+      task.run();
+    }
+  }
+
+  /**
+   * Returns a worker whose tasks each take {@code durations}, with their effect halfway through.
+   */
+  Worker createWorker(LongSupplier durations) {
+    return new Worker() {
+      private long idleMicros;
+
+      @Override
+      public <T> void submitTask(
+          Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        long halfMicros = durations.getAsLong() / 2;
+        idleMicros = Math.max(idleMicros, queue.getNowMicros()) + 2 * halfMicros;
+        scheduleTask(
+            idleMicros - halfMicros - queue.getNowMicros(),
+            () -> {
+              try {
+                T result = task.call();
+                scheduleTask(halfMicros, () -> onSuccess.accept(result));
+              } catch (IOException e) {
+                scheduleTask(halfMicros, () -> onFailure.accept(e));
+              } catch (Exception e) {
+                throw new IllegalStateException("a worker task failed", e);
+              }
+            });
+      }
+    };
+  }
+
+  void setClockOffset(long micros) {
+    clockOffsetMicros = micros;
+  }
+
+  void setPaused(boolean value) {
+    paused = value;
+    while (!paused && !deferredTasks.isEmpty()) {
+      runTask(deferredTasks.remove());
+    }
+  }
+
+  void killProcess() {
+    alive = false;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+}

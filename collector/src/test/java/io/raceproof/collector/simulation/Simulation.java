@@ -1,0 +1,78 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+
+import io.raceproof.collector.simulation.FaultInjector.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One seeded history of real emitters and collectors. The same seed gives the same history. */
+final class Simulation {
+  private static final int EMITTER_COUNT = 4;
+  private static final int FAULT_ROUND_COUNT = 2;
+  private static final long RACE_INTERVAL_MICROS = 700_000;
+  private static final long MAX_FAULT_MICROS = 18 * SECOND;
+  private static final long REPAIR_MICROS = 8 * SECOND;
+  private static final long SETTLE_MICROS = 22 * SECOND;
+
+  final SimulatedCluster cluster;
+  final Workload workload;
+  private boolean racing;
+
+  /** Starts a cluster, and waits until it knows each service's key pattern. */
+  Simulation(long seed, Mutation mutation) {
+    cluster = new SimulatedCluster(seed, mutation);
+    workload = new Workload(cluster);
+    IntStream.range(0, cluster.queue.random.nextInt(3, 5)).forEach(index -> cluster.addCollector());
+    IntStream.range(0, EMITTER_COUNT).forEach(index -> cluster.addEmitter("service" + index));
+    cluster.emitters.forEach(emitter -> workload.emitRead(emitter, 0));
+    cluster.queue.runFor(4 * SECOND);
+  }
+
+  void startRaces() {
+    racing = true;
+    scheduleRace();
+  }
+
+  /** Runs races under random faults, and returns the checked history. */
+  History runRandomFaults() {
+    FaultInjector injector = new FaultInjector(cluster);
+    startRaces();
+    cluster.queue.runFor(3 * SECOND);
+    for (int round = 0; round < FAULT_ROUND_COUNT; round++) {
+      List<Fault> faults = new ArrayList<>(List.of(cluster.drawElement(List.of(Fault.values()))));
+      if (cluster.queue.random.nextBoolean()) {
+        faults.add(
+            cluster.queue.random.nextInt(2), cluster.drawElement(FaultInjector.SECONDARY_FAULTS));
+      }
+      List<Runnable> endings = new ArrayList<>();
+      for (Fault fault : faults) {
+        endings.add(injector.startFault(fault));
+        cluster.queue.runFor(cluster.queue.random.nextLong(MAX_FAULT_MICROS / faults.size()));
+      }
+      endings.forEach(Runnable::run);
+      cluster.queue.runFor(REPAIR_MICROS);
+    }
+    return finishHistory();
+  }
+
+  /** Stops the races, lets the cluster settle, and returns the checked history. */
+  History finishHistory() {
+    racing = false;
+    cluster.queue.runFor(SETTLE_MICROS);
+    new PromiseChecker(cluster).checkHistory(workload.races);
+    return cluster.history;
+  }
+
+  private void scheduleRace() {
+    cluster.queue.scheduleTask(
+        cluster.queue.random.nextLong(2 * RACE_INTERVAL_MICROS),
+        () -> {
+          if (racing) {
+            workload.startRace();
+            scheduleRace();
+          }
+        });
+  }
+}

@@ -1,0 +1,95 @@
+package io.raceproof.collector.simulation;
+
+import io.raceproof.emitter.EventBuffer;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lost updates that each occur once, with their own key and signature, so that every access of
+ * theirs is needed to find them. Each of the two requests crosses two services.
+ */
+final class Workload {
+  private static final long STEP_MICROS = 200_000;
+
+  record Race(long keyHash, long startMicros, List<Long> traceIds) {}
+
+  final List<Race> races = new ArrayList<>();
+  private final SimulatedCluster cluster;
+
+  Workload(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void startRace() {
+    String key = "stock:" + races.size();
+    String endpoint = "POST /race" + races.size();
+    races.add(
+        new Race(
+            TraceBuilder.getResource(key).hashKey(),
+            cluster.queue.getNowMicros(),
+            List.of(startRequest(key, endpoint), startRequest(key, endpoint))));
+  }
+
+  /**
+   * Emits a request that only reads a key of the races' pattern, with a random body of {@code
+   * bodyBytes}.
+   */
+  void emitRead(SimulatedEmitter emitter, int bodyBytes) {
+    long startMicros = emitter.readMicros();
+    TraceBuilder trace =
+        new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /stock");
+    byte[] body = new byte[bodyBytes];
+    cluster.queue.random.nextBytes(body);
+    emitter.emitEvent(
+        trace.createCommand(
+            endStep(emitter, startMicros, 1),
+            "stock:" + cluster.queue.random.nextInt(100_000, 900_000),
+            AccessType.READ));
+    emitter.emitEvent(
+        trace.createEvent(
+            EventKind.ENTRY,
+            endStep(emitter, startMicros, 0),
+            Bytes.wrap(body),
+            List.of(),
+            List.of()));
+  }
+
+  private long startRequest(String key, String endpoint) {
+    SimulatedEmitter caller = cluster.drawElement(cluster.listRunningEmitters());
+    SimulatedEmitter callee = cluster.drawElement(cluster.listRunningEmitters());
+    long callMicros = caller.readMicros();
+    callee.session.getBuffer().getClock().observePeer(callMicros);
+    long entryMicros = callee.readMicros();
+    TraceBuilder trace = new TraceBuilder(cluster.queue.random.nextLong(), callMicros, endpoint);
+    callee.emitEvent(trace.createCommand(endStep(callee, entryMicros, 1, 1), key, AccessType.READ));
+    cluster.queue.scheduleTask(
+        STEP_MICROS,
+        () -> {
+          EventBuffer.PendingCommand pending =
+              callee.session.getBuffer().beginCommand(TraceBuilder.getResource(key).hashKey());
+          long writeMicros = callee.readMicros();
+          cluster.queue.scheduleTask(
+              cluster.queue.random.nextLong(2 * STEP_MICROS),
+              () -> {
+                callee.emitEvent(
+                    trace.createCommand(endStep(callee, writeMicros, 1, 2), key, AccessType.WRITE));
+                pending.end();
+                callee.emitEvent(
+                    trace.createMessage(EventKind.ENTRY, endStep(callee, entryMicros, 1, 0)));
+                caller.emitEvent(
+                    trace.createMessage(EventKind.CALL, endStep(caller, callMicros, 1)));
+                caller.emitEvent(
+                    trace.createMessage(EventKind.ENTRY, endStep(caller, callMicros, 0)));
+              });
+        });
+    return trace.traceId();
+  }
+
+  static TraceBuilder.Step endStep(SimulatedEmitter emitter, long startMicros, int... path) {
+    return new TraceBuilder.Step(emitter.origin, Label.of(path), startMicros, emitter.readMicros());
+  }
+}
