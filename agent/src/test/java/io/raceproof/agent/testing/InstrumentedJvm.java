@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -38,6 +39,10 @@ public final class InstrumentedJvm implements AutoCloseable {
 
   /** Starts {@code java} with the agent's options, followed by {@code javaArguments}. */
   public InstrumentedJvm(List<String> javaArguments) throws IOException {
+this(javaArguments, Map.of());
+}
+
+public InstrumentedJvm(List<String> javaArguments, Map<String, String> environment) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -51,7 +56,9 @@ public final class InstrumentedJvm implements AutoCloseable {
                 "-Draceproof.service=test",
                 "-Draceproof.collectors=" + collector.getAddress()));
     command.addAll(javaArguments);
-    process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+builder.environment().putAll(environment);
+process = builder.start();
     EventCollector.startDaemon(this::readOutput);
   }
 

@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.testing.SerialGateHost;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,6 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import io.raceproof.protocol.gate.AgentMessage.GateReached;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,7 +56,9 @@ class RedisClientIT {
   private static final String PASSWORD = "server-password";
 
   private static String server;
-  private static List<Event> events;
+private static List<String> javaArguments;
+  private static Process redis;
+private static List<Event> events;
   private static List<UnwatchedOperation> unwatched;
 
   @Parameter(0)
@@ -73,8 +80,7 @@ class RedisClientIT {
     }
     server = "redis://127.0.0.1:" + port;
     Path log = directory.resolve("log");
-    Process redis =
-        new ProcessBuilder(
+    redis = new ProcessBuilder(
                 "sh",
                 "-c",
                 "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
@@ -88,19 +94,13 @@ class RedisClientIT {
             .directory(directory.toFile())
             .redirectOutput(log.toFile())
             .start();
-    try {
-      await()
+    await()
           .atMost(Duration.ofSeconds(60))
           .until(() -> Files.readString(log).contains("Ready to accept"));
       String uri = "redis://:" + PASSWORD + "@localhost:" + port + "/2" + uriQuery;
+javaArguments = List.of("-cp", buildClassPath(library, version), RedisApplication.class.getName(), library, uri);
       try (InstrumentedJvm jvm =
-          new InstrumentedJvm(
-              List.of(
-                  "-cp",
-                  buildClassPath(library, version),
-                  RedisApplication.class.getName(),
-                  library,
-                  uri))) {
+          new InstrumentedJvm(javaArguments)) {
         events =
             jvm.waitForExit().stream()
                 .filter(event -> event.operation().protocol() == Protocol.REDIS)
@@ -109,10 +109,21 @@ class RedisClientIT {
         unwatched = jvm.getUnwatched();
         assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
       }
-    } finally {
-      redis.destroyForcibly().onExit().join();
     }
-  }
+
+@AfterParameterizedClassInvocation(injectArguments = false)
+static void stopServer() { redis.destroyForcibly().onExit().join(); }
+
+@Test
+void gatesTheRecordedStepsOneAtATimeInReplayMode() throws IOException {
+try (SerialGateHost host = new SerialGateHost(); InstrumentedJvm jvm = new InstrumentedJvm(javaArguments, host.getEnvironment())) {
+jvm.waitForExit();
+assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+assertThat(host.getGates()).filteredOn(GateReached::poll).hasSize(3);
+assertThat(host.getGates()).filteredOn(gate -> !gate.poll() && gate.event().operation().protocol() == Protocol.REDIS)
+.map(gate -> gate.event().site() + " " + gate.event().getPath()).isEqualTo(events.stream().map(event -> event.site() + " " + event.getPath()).toList());
+}
+}
 
   @Test
   void recordsCommandsPipelinesAndTransactionsButNoSetUp() {
@@ -167,7 +178,7 @@ class RedisClientIT {
 
   @Test
   void countsUnknownCommands() {
-    assertThat(unwatched).containsExactly(new UnwatchedOperation("redis", "command DBSIZE", 1));
+    assertThat(unwatched).containsExactly(new UnwatchedOperation("redis", "command FLUSHALL", 1));
   }
 
   @Test
