@@ -6,7 +6,9 @@ import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.CommandOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
+import io.lettuce.core.protocol.ProtocolKeyword;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,12 +54,24 @@ final class LettuceStoreClient implements StoreClient {
         .toList();
   }
 
-  private static CommandType getType(String line) {
-    return CommandType.valueOf(StoreClient.getName(line));
+  private static ProtocolKeyword getType(String line) {
+    return line.startsWith("ACL")
+        ? NewerCommandType.ACL
+        : CommandType.valueOf(StoreClient.getName(line));
   }
 
   private static CommandArgs<String, String> getArguments(String line) {
     return new CommandArgs<>(StringCodec.UTF8).addValues(StoreClient.getArguments(line));
+  }
+
+  /** The commands that Lettuce 5 lacks. */
+  private enum NewerCommandType implements ProtocolKeyword {
+    ACL;
+
+    @Override
+    public byte[] getBytes() {
+      return name().getBytes(StandardCharsets.UTF_8);
+    }
   }
 
   private static final class ScalarOutput extends CommandOutput<String, String, List<String>> {

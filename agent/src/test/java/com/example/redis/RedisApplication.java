@@ -23,7 +23,8 @@ public final class RedisApplication {
                 : new LettuceStoreClient(arguments[1]));
     application.runCommands();
     application.runConsumerLoop();
-application.checkCommand("FLUSHALL", "OK");
+    application.runWithoutScriptPermission();
+    application.checkCommand("FLUSHALL", "OK");
   }
 
   private void runCommands() {
@@ -52,7 +53,7 @@ application.checkCommand("FLUSHALL", "OK");
     checkCommand("HGET user password", "hunter2");
     checkCommand("SET large " + LARGE_VALUE, "OK");
     checkCommand("GET large", LARGE_VALUE);
-    
+
     checkCommand("RPUSH orders 812", "1");
     checkCommand("XADD events 1-1 status paid", "1-1");
   }
@@ -63,6 +64,13 @@ application.checkCommand("FLUSHALL", "OK");
     client.executeCommand("XREAD STREAMS events 0");
     checkCommand("INCR notified", "1");
     checkCommand("XREAD STREAMS events 1-1");
+  }
+
+  private void runWithoutScriptPermission() {
+    checkCommand("ACL SETUSER default -eval", "OK");
+    checkReply(client.executePipeline("SET probed 1", "INCR probed"), "OK", "2");
+    checkCommand("SET unprobed 1", "OK");
+    checkCommand("ACL SETUSER default +eval", "OK");
   }
 
   private void checkCommand(String line, String... expected) {

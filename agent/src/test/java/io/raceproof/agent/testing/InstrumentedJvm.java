@@ -39,10 +39,11 @@ public final class InstrumentedJvm implements AutoCloseable {
 
   /** Starts {@code java} with the agent's options, followed by {@code javaArguments}. */
   public InstrumentedJvm(List<String> javaArguments) throws IOException {
-this(javaArguments, Map.of());
-}
+    this(javaArguments, Map.of());
+  }
 
-public InstrumentedJvm(List<String> javaArguments, Map<String, String> environment) throws IOException {
+  public InstrumentedJvm(List<String> javaArguments, Map<String, String> environment)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -57,8 +58,8 @@ public InstrumentedJvm(List<String> javaArguments, Map<String, String> environme
                 "-Draceproof.collectors=" + collector.getAddress()));
     command.addAll(javaArguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-builder.environment().putAll(environment);
-process = builder.start();
+    builder.environment().putAll(environment);
+    process = builder.start();
     EventCollector.startDaemon(this::readOutput);
   }
 

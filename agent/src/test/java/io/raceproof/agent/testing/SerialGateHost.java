@@ -1,20 +1,20 @@
 package io.raceproof.agent.testing;
 
-import io.raceproof.protocol.gate.AgentMessage;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.raceproof.protocol.codec.Bytes;
-import java.util.Collections;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.GateConnection;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import io.raceproof.protocol.gate.ReplayEnvironment;
-import java.net.ServerSocket;
-import java.net.Socket;
 
 /**
  * Stands in for a sandbox's host. It opens gates in order of arrival, each only after the previous
@@ -23,14 +23,17 @@ import java.net.Socket;
  */
 public final class SerialGateHost implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-  private final List<AgentMessage.GateReached> gates = Collections.synchronizedList(new ArrayList<>());
+  private final List<AgentMessage.GateReached> gates =
+      Collections.synchronizedList(new ArrayList<>());
 
   public SerialGateHost() throws IOException {
     EventCollector.startDaemon(this::serveAgent);
   }
 
   public Map<String, String> getEnvironment() {
-    return Map.of(ReplayEnvironment.VARIABLE, new ReplayEnvironment(server.getLocalPort(), 1, "127.0.0.1", true).format());
+    return Map.of(
+        ReplayEnvironment.VARIABLE,
+        new ReplayEnvironment(server.getLocalPort(), 1, "127.0.0.1", true).format());
   }
 
   public List<AgentMessage.GateReached> getGates() {
@@ -60,7 +63,9 @@ public final class SerialGateHost implements AutoCloseable {
           AgentMessage.GateReached gate = (AgentMessage.GateReached) waiting.element().message();
           gates.add(gate);
           commandRunning = !gate.poll() && gate.event().kind() == EventKind.COMMAND;
-          connection.writeReply(waiting.remove().id(), GateConnection.encodeNumber(gate.event().position().traceId()));
+          connection.writeReply(
+              waiting.remove().id(),
+              GateConnection.encodeNumber(gate.event().position().traceId()));
         }
       }
     } catch (IOException expected) {
@@ -68,9 +73,11 @@ public final class SerialGateHost implements AutoCloseable {
     }
   }
 
-  private static void answerQuery(GateConnection connection, GateConnection.Request request) throws IOException {
+  private static void answerQuery(GateConnection connection, GateConnection.Request request)
+      throws IOException {
     if (request.message() instanceof AgentMessage.NameQuery) {
-      connection.writeReply(request.id(), Bytes.wrap(InetAddress.getLoopbackAddress().getAddress()));
+      connection.writeReply(
+          request.id(), Bytes.wrap(InetAddress.getLoopbackAddress().getAddress()));
     } else if (request.message() instanceof AgentMessage.RouteQuery route) {
       connection.writeReply(request.id(), GateConnection.encodeNumber(route.port()));
     } else if (request.message() instanceof AgentMessage.ValuesQuery) {

@@ -12,22 +12,27 @@ import java.util.List;
  * @param hostName the DNS name by which the client addressed the server; empty if it used none
  * @param scripts the bodies of the scripts that the request names by digest
  * @param preImage the reply to {@link PreImageProbe}, or nil
+ * @param networkId tells apart the machines on which a loopback address was used; otherwise 0
  */
-public record RedisSeedHints(String hostName, List<Bytes> scripts, RedisValue preImage) {
+public record RedisSeedHints(
+    String hostName, List<Bytes> scripts, RedisValue preImage, int networkId) {
   public static RedisSeedHints fromBytes(Bytes bytes) {
     if (bytes.isEmpty()) {
-      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE);
+      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0);
     }
     List<RedisValue> parts = Resp.decodeValue(bytes).asList();
-    if (parts.size() < 3) {
-      throw new FormatException("expected 3 elements in Redis seed hints, found " + parts.size());
+    if (parts.size() < 4) {
+      throw new FormatException("expected 4 elements in Redis seed hints, found " + parts.size());
     }
     return new RedisSeedHints(
-        parts.get(0).asBytes().toUtf8(), parts.get(1).flattenLeaves(), parts.get(2));
+        parts.get(0).asBytes().toUtf8(),
+        parts.get(1).flattenLeaves(),
+        parts.get(2),
+        (int) parts.get(3).asLong());
   }
 
   public Bytes toBytes() {
-    if (hostName.isEmpty() && scripts.isEmpty() && preImage.isNil()) {
+    if (hostName.isEmpty() && scripts.isEmpty() && preImage.isNil() && networkId == 0) {
       return Bytes.EMPTY;
     }
     return Resp.encodeValue(
@@ -35,6 +40,7 @@ public record RedisSeedHints(String hostName, List<Bytes> scripts, RedisValue pr
             List.of(
                 new RedisValue.Text(Bytes.ofUtf8(hostName)),
                 RedisValue.ofTexts(scripts),
-                preImage)));
+                preImage,
+                new RedisValue.Int(networkId))));
   }
 }

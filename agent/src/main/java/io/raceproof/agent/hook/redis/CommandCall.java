@@ -14,7 +14,6 @@ import io.raceproof.protocol.redis.PreImageProbe;
 import io.raceproof.protocol.redis.RedisClassifier;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisRequest;
-import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.RedisValue;
 import io.raceproof.protocol.redis.Resp;
@@ -116,9 +115,7 @@ final class CommandCall implements RedisCall {
         step.getTask().releaseLock(RedisText.escapeBytes(effect.key()));
       }
     }
-    Bytes hints =
-        new RedisSeedHints(endpoint.hostName(), ScriptCache.findScripts(request), preImage)
-            .toBytes();
+    Bytes hints = endpoint.encodeHints(ScriptCache.findScripts(request), preImage);
     Bytes response = reply == null ? Bytes.EMPTY : Resp.encodeValue(reply);
     step.finish(
         new Operation(

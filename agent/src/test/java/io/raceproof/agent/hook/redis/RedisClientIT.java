@@ -1,13 +1,11 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.testing.SerialGateHost;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.example.redis.RedisApplication;
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.SerialGateHost;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
@@ -16,6 +14,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.gate.AgentMessage.GateReached;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
@@ -33,10 +32,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import io.raceproof.protocol.gate.AgentMessage.GateReached;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,9 +54,9 @@ class RedisClientIT {
   private static final String PASSWORD = "server-password";
 
   private static String server;
-private static List<String> javaArguments;
+  private static List<String> javaArguments;
   private static Process redis;
-private static List<Event> events;
+  private static List<Event> events;
   private static List<UnwatchedOperation> unwatched;
 
   @Parameter(0)
@@ -80,7 +78,8 @@ private static List<Event> events;
     }
     server = "redis://127.0.0.1:" + port;
     Path log = directory.resolve("log");
-    redis = new ProcessBuilder(
+    redis =
+        new ProcessBuilder(
                 "sh",
                 "-c",
                 "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
@@ -95,35 +94,45 @@ private static List<Event> events;
             .redirectOutput(log.toFile())
             .start();
     await()
-          .atMost(Duration.ofSeconds(60))
-          .until(() -> Files.readString(log).contains("Ready to accept"));
-      String uri = "redis://:" + PASSWORD + "@localhost:" + port + "/2" + uriQuery;
-javaArguments = List.of("-cp", buildClassPath(library, version), RedisApplication.class.getName(), library, uri);
-      try (InstrumentedJvm jvm =
-          new InstrumentedJvm(javaArguments)) {
-        events =
-            jvm.waitForExit().stream()
-                .filter(event -> event.operation().protocol() == Protocol.REDIS)
-                .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
-                .toList();
-        unwatched = jvm.getUnwatched();
-        assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
-      }
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> Files.readString(log).contains("Ready to accept"));
+    String uri = "redis://:" + PASSWORD + "@localhost:" + port + "/2" + uriQuery;
+    javaArguments =
+        List.of(
+            "-cp",
+            buildClassPath(library, version),
+            RedisApplication.class.getName(),
+            library,
+            uri);
+    try (InstrumentedJvm jvm = new InstrumentedJvm(javaArguments)) {
+      events =
+          jvm.waitForExit().stream()
+              .filter(event -> event.operation().protocol() == Protocol.REDIS)
+              .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
+              .toList();
+      unwatched = jvm.getUnwatched();
+      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
     }
+  }
 
-@AfterParameterizedClassInvocation(injectArguments = false)
-static void stopServer() { redis.destroyForcibly().onExit().join(); }
+  @AfterParameterizedClassInvocation(injectArguments = false)
+  static void stopServer() {
+    redis.destroyForcibly().onExit().join();
+  }
 
-@Test
-void gatesTheRecordedStepsOneAtATimeInReplayMode() throws IOException {
-try (SerialGateHost host = new SerialGateHost(); InstrumentedJvm jvm = new InstrumentedJvm(javaArguments, host.getEnvironment())) {
-jvm.waitForExit();
-assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
-assertThat(host.getGates()).filteredOn(GateReached::poll).hasSize(3);
-assertThat(host.getGates()).filteredOn(gate -> !gate.poll() && gate.event().operation().protocol() == Protocol.REDIS)
-.map(gate -> gate.event().site() + " " + gate.event().getPath()).isEqualTo(events.stream().map(event -> event.site() + " " + event.getPath()).toList());
-}
-}
+  @Test
+  void gatesTheRecordedStepsOneAtATimeInReplayMode() throws IOException {
+    try (SerialGateHost host = new SerialGateHost();
+        InstrumentedJvm jvm = new InstrumentedJvm(javaArguments, host.getEnvironment())) {
+      jvm.waitForExit();
+      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+      assertThat(host.getGates()).filteredOn(GateReached::poll).hasSize(3);
+      assertThat(host.getGates())
+          .filteredOn(gate -> !gate.poll() && gate.event().operation().protocol() == Protocol.REDIS)
+          .map(gate -> gate.event().site() + " " + gate.event().getPath())
+          .isEqualTo(events.stream().map(event -> event.site() + " " + event.getPath()).toList());
+    }
+  }
 
   @Test
   void recordsCommandsPipelinesAndTransactionsButNoSetUp() {
@@ -177,8 +186,11 @@ assertThat(host.getGates()).filteredOn(gate -> !gate.poll() && gate.event().oper
   }
 
   @Test
-  void countsUnknownCommands() {
-    assertThat(unwatched).containsExactly(new UnwatchedOperation("redis", "command FLUSHALL", 1));
+  void countsUnknownCommandsAndRefusedProbes() {
+    assertThat(unwatched)
+        .containsExactlyInAnyOrder(
+            new UnwatchedOperation("redis", "pre-image probe refused: NOPERM", 1),
+            new UnwatchedOperation("redis", "command FLUSHALL", 1));
   }
 
   @Test

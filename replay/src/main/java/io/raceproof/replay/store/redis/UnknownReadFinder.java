@@ -41,6 +41,21 @@ final class UnknownReadFinder {
       event.findEffects().forEach(effect -> checkEffect(event, effect));
     }
     reads.addAll(missingScripts.values());
+    if (!run.isEmpty()
+        && recordedByRequest.values().stream()
+                .flatMap(List::stream)
+                .map(event -> event.hints().networkId())
+                .distinct()
+                .count()
+            > 1) {
+      reads.add(
+          new UnknownRead(
+              run.get(0).event().getId(),
+              run.get(0).getResource(Bytes.EMPTY),
+              false,
+              "the requests reached Redis over loopback on different machines, so they may not share a server",
+              "if they share one, address it by an IP address that is not loopback"));
+    }
     return List.copyOf(reads);
   }
 

@@ -46,6 +46,7 @@ final class RecordingClient implements Closeable {
   private final InputStream replies;
   private final List<Event> events = new ArrayList<>();
   private long traceId = 1;
+  private int networkId;
   private long nowMicros = START_MILLIS * 1000;
 
   RecordingClient(StoreSet stores) throws IOException {
@@ -67,6 +68,10 @@ final class RecordingClient implements Closeable {
 
   void switchTrace(long id) {
     traceId = id;
+  }
+
+  void switchNetwork(int id) {
+    networkId = id;
   }
 
   void advanceClock(Duration duration) {
@@ -92,7 +97,7 @@ final class RecordingClient implements Closeable {
     RedisCommand probe = withPreImage ? PreImageProbe.createProbe(last) : null;
     RedisSeedHints hints =
         new RedisSeedHints(
-            "", List.of(), probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe));
+            "", List.of(), probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe), networkId);
     if (request.transaction()) {
       sendCommand("MULTI");
       for (RedisCommand command : request.commands()) {

@@ -187,6 +187,21 @@ class RedisStoreTest {
   }
 
   @Test
+  void loopbackServersOfDifferentMachinesAreNotOneStore() throws IOException {
+    for (int networkId : List.of(1, 2)) {
+      client.switchNetwork(networkId);
+      client.recordCommand("GET stock");
+    }
+    Seed seed = resetToRecording();
+    client.recordCommand("GET stock");
+    assertThat(seed.findUnknownReads(client.takeEvents()))
+        .map(UnknownRead::reason)
+        .singleElement()
+        .asString()
+        .contains("different machines");
+  }
+
+  @Test
   void findsScriptsThatAnotherProcessLoaded() throws IOException {
     Files.writeString(directory.resolve("answer.lua"), "return 42\n");
     Seed seed = resetToRecording();
