@@ -8,6 +8,7 @@ import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WindowDefect.Scope;
 import io.raceproof.protocol.event.Origin;
@@ -61,9 +62,9 @@ final class EmitterTimeline {
     if (!batches.addReceipt(receipt)) {
       return;
     }
-    patternIds.addAll(receipt.patternIds());
+    addPatterns(receipt.patternIds());
     for (Gap gap : receipt.header().gaps()) {
-      patternIds.addAll(gap.patternIds());
+      addPatterns(gap.patternIds());
       String cause = gap.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');
       gaps.addDefect(
           new WindowDefect(
@@ -219,13 +220,15 @@ final class EmitterTimeline {
   private void addOpenRange(
       DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
     if (seal.throughMicros() <= endMicros) {
+      boolean known =
+          !patternIds.isEmpty() && patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT;
       defects.addDefect(
           new WindowDefect(
               evidence,
               seal.throughMicros(),
               endMicros,
-              patternIds.isEmpty() ? Scope.ALL : Scope.PATTERNS,
-              Set.copyOf(patternIds),
+              known ? Scope.PATTERNS : Scope.ALL,
+              known ? Set.copyOf(patternIds) : Set.of(),
               false));
     }
     for (Seal.InFlightAccess access : seal.inFlight()) {
@@ -252,6 +255,14 @@ final class EmitterTimeline {
             "has batches that arrived after the window deadline"),
         previousSeal,
         Math.min(receipt.header().createdMicros(), batches.getLateThroughMicros(receipt)));
+  }
+
+  private void addPatterns(Set<Long> ids) {
+    for (Long id : ids) {
+      if (patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT) {
+        patternIds.add(id);
+      }
+    }
   }
 
   private long getStartMicros(long defaultMicros) {

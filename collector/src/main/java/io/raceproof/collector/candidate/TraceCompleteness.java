@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,11 +28,14 @@ final class TraceCompleteness {
   private TraceCompleteness() {}
 
   static Completeness judgeWitness(Witness witness, WindowView view) {
+    long patternId = witness.signature().patternId();
     Completeness windows =
         view.judgeWindows(
             witness.startMicros(),
             witness.endMicros(),
-            defect -> defect.affectsResource(witness.signature().patternId(), witness.keyHash()));
+            defect ->
+                defect.affectsResource(patternId, witness.keyHash())
+                    || (patternId == Signature.ANY_PATTERN && defect.affectsAnyPattern()));
     return windows.state() == Completeness.State.COMPLETE && !witness.missingEvidence().isEmpty()
         ? new Completeness(Completeness.State.INCOMPLETE, witness.missingEvidence())
         : windows;

@@ -7,6 +7,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.raceproof.collector.platform.Scheduler;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public long getWallMicros() {
-    return java.time.temporal.ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

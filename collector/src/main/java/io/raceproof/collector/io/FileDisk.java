@@ -3,6 +3,7 @@ package io.raceproof.collector.io;
 import io.raceproof.collector.platform.Disk;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -81,8 +82,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public byte[] readBytes(long segmentId, int offset, int length) throws IOException {
-    try (java.io.RandomAccessFile file =
-        new java.io.RandomAccessFile(getPath(segmentId).toFile(), "r")) {
+    try (RandomAccessFile file = new RandomAccessFile(getPath(segmentId).toFile(), "r")) {
       byte[] bytes = new byte[(int) Math.max(0, Math.min(length, file.length() - offset))];
       file.seek(offset);
       file.readFully(bytes);

@@ -1,5 +1,6 @@
 package io.raceproof.collector.io;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.platform.Worker;
 import java.util.concurrent.Callable;
@@ -18,9 +19,7 @@ public final class ThreadWorker implements Worker, AutoCloseable {
 
   /** Creates a worker that passes results to {@code scheduler}, which must be thread-safe. */
   public ThreadWorker(String threadName, Scheduler scheduler) {
-    this.executor =
-        Executors.newSingleThreadExecutor(
-            new io.netty.util.concurrent.DefaultThreadFactory(threadName, true));
+    this.executor = Executors.newSingleThreadExecutor(new DefaultThreadFactory(threadName, true));
     this.scheduler = scheduler;
   }
 

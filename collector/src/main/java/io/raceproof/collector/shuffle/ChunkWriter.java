@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Splits batches by the collectors of one map. Each collector gets one chunk per batch that has
@@ -48,7 +49,7 @@ final class ChunkWriter {
   Set<Long> addBatch(Batch batch, long shuffledEpoch) {
     Arrays.fill(accessCounts, 0);
     Arrays.stream(accesses).forEach(ByteWriter::clear);
-    org.agrona.collections.LongHashSet patternIds = new org.agrona.collections.LongHashSet();
+    LongHashSet patternIds = new LongHashSet();
     batch.readAccesses(
         access -> {
           patternIds.add(access.patternId());

@@ -66,7 +66,7 @@ public final class WindowCounter {
     long micros = second * Windows.LENGTH_MICROS;
     int incomplete = partitionCount;
     Completeness.State state =
-        view.judgeWindows(micros, micros, WindowCounter::affectsEveryPartition).state();
+        view.judgeWindows(micros, micros, WindowDefect::affectsAnyPattern).state();
     if (state == Completeness.State.COMPLETE) {
       state =
           view.judgeWindows(
@@ -91,11 +91,6 @@ public final class WindowCounter {
       recentSeconds.pollFirstEntry();
     }
     return true;
-  }
-
-  private static boolean affectsEveryPartition(WindowDefect defect) {
-    return defect.scope() == WindowDefect.Scope.ALL
-        || (defect.scope() == WindowDefect.Scope.PATTERNS && !defect.ids().isEmpty());
   }
 
   private Stream<Integer> listOwnedPartitions(WindowDefect defect) {

@@ -12,9 +12,11 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +38,9 @@ final class PromiseChecker {
   private final Map<EventId, History.SentBatch> batchesByEvent = new HashMap<>();
   private final Map<Long, List<Event>> eventsByTrace;
 
+  /** The emitter id and key hash of each in-flight access in a delivered seal. */
+  private final Set<List<Long>> announcedAccesses = new HashSet<>();
+
   PromiseChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.history = cluster.history;
@@ -47,6 +52,18 @@ final class PromiseChecker {
                 sent.batch
                     .decodeEvents()
                     .forEach(event -> batchesByEvent.put(event.getId(), sent)));
+    history.batches.values().stream()
+        .filter(sent -> sent.firstDeliveredMicros != Long.MAX_VALUE)
+        .map(sent -> sent.batch.header())
+        .forEach(
+            header ->
+                header
+                    .seal()
+                    .inFlight()
+                    .forEach(
+                        access ->
+                            announcedAccesses.add(
+                                List.of(header.id().emitterId(), access.keyHash()))));
     eventsByTrace =
         history.emittedEvents.stream()
             .collect(Collectors.groupingBy(event -> event.position().traceId()));
@@ -161,6 +178,7 @@ final class PromiseChecker {
               && windowEndMicros <= Windows.getEnd(witness.endMicros());
       if (inWindows
           && !event.accesses().isEmpty()
+          && !isInFlightOnAnotherKey(event, witness)
           && cluster.controller.getRegisteredMicros(event.origin().emitterId())
               < windowEndMicros - CLOCK_ERROR_MICROS
           && findBatch(event)
@@ -178,6 +196,13 @@ final class PromiseChecker {
                 + " is missing or late");
       }
     }
+  }
+
+  /** An access that a seal has announced holds only its own key open. */
+  private boolean isInFlightOnAnotherKey(Event event, Witness witness) {
+    long keyHash = event.accesses().get(0).resource().hashKey();
+    return keyHash != witness.keyHash()
+        && announcedAccesses.contains(List.of(event.origin().emitterId(), keyHash));
   }
 
   private void checkLossIsOpen(SimulatedEmitter emitter) {

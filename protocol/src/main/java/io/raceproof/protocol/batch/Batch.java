@@ -7,6 +7,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +21,8 @@ import java.util.zip.CRC32C;
  * 1  CRC32C of everything from offset 5 (int32)
  * 5  header
  *    filter section
+ *    base time (int64)
+ *    trace id table, key hash table, site list
  *    access section
  *    decompressed payload length (varint)
  *    payload section: one zstd frame of the events' metadata section and their content
@@ -37,7 +40,7 @@ public final class Batch {
   private final Bytes bytes;
   private final BatchHeader header;
   private final LookupFilter filter;
-  private final int accessSectionOffset;
+  private final int sectionsOffset;
 
   private Batch(Bytes bytes) {
     this.bytes = bytes;
@@ -52,7 +55,7 @@ public final class Batch {
     }
     header = BatchHeaderCodec.readHeader(reader);
     filter = new LookupFilter(reader.readBytes());
-    accessSectionOffset = reader.position();
+    sectionsOffset = reader.position();
   }
 
   /** Verifies the checksum and reads the header and filter, or throws {@link FormatException}. */
@@ -78,18 +81,29 @@ public final class Batch {
     return filter;
   }
 
+  /** Reads the tables, or throws {@link FormatException}. */
+  public BatchSections readSections() {
+    return BatchSections.readFrom(
+        new ByteReader(bytes.unwrap(), sectionsOffset, bytes.length() - sectionsOffset),
+        bytes.unwrap());
+  }
+
   public void readAccesses(Consumer<AccessRecord> consumer) {
-    AccessCodec codec = new AccessCodec();
-    for (ByteReader section = openAtAccessSection().readSection(); section.remaining() > 0; ) {
-      consumer.accept(codec.readNext(section));
+    for (AccessCursor cursor = new AccessCursor(readSections()); cursor.moveToNext(); ) {
+      consumer.accept(cursor.decodeAccess());
     }
   }
 
   /** Decompresses the payload, which only a trace lookup needs. */
   public List<Event> decodeEvents() {
-    ByteReader content = new ByteReader(decompressPayload());
+    BatchSections sections = readSections();
+    long[] traceIds = sections.traceIds();
+    ByteReader content =
+        new ByteReader(decompressPayload(sections.payload(), sections.payloadLength()));
     ByteReader metadata = content.readSection();
-    EventCodec codec = new EventCodec();
+    EventCodec codec =
+        EventCodec.createDecoder(
+            sections.baseMicros(), reader -> traceIds[reader.readIndex(traceIds.length)]);
     List<Event> events = new ArrayList<>();
     while (metadata.remaining() > 0) {
       events.add(codec.readNext(metadata, content));
@@ -97,24 +111,18 @@ public final class Batch {
     return events;
   }
 
-  private Bytes decompressPayload() {
-    ByteReader reader = openAtAccessSection();
-    reader.skipBytes(reader.readVarInt());
-    int length = reader.readVarInt();
+  private Bytes decompressPayload(ByteBuffer payload, int length) {
     if (length > MAX_BYTES) {
       throw new FormatException(
           "payload of " + length + " bytes exceeds the limit of " + MAX_BYTES);
     }
     try {
-      return Bytes.wrap(Zstd.decompress(reader.readBytes().unwrap(), length));
+      byte[] compressed = new byte[payload.limit()];
+      payload.get(0, compressed);
+      return Bytes.wrap(Zstd.decompress(compressed, length));
     } catch (ZstdException e) {
       throw new FormatException(
           "payload of batch " + header.id() + " cannot be decompressed: " + e.getMessage(), e);
     }
-  }
-
-  private ByteReader openAtAccessSection() {
-    return new ByteReader(
-        bytes.unwrap(), accessSectionOffset, bytes.length() - accessSectionOffset);
   }
 }

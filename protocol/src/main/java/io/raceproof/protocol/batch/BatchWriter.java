@@ -10,8 +10,11 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link Batch} after another, reusing its buffers. Not thread-safe. */
 public final class BatchWriter {
@@ -20,20 +23,30 @@ public final class BatchWriter {
   private final ByteWriter accesses = new ByteWriter(1024);
   private final ByteWriter metadata = new ByteWriter(1024);
   private final ByteWriter content = new ByteWriter(1024);
-  private final ByteWriter output = new ByteWriter(1024);
-  private final Set<Long> lookupIds = new HashSet<>();
-  private AccessCodec accessCodec = new AccessCodec();
-  private EventCodec eventCodec = new EventCodec();
+  private final ByteWriter scratch = new ByteWriter(1024);
+  private final Map<Long, Integer> traceIndexes = new LinkedHashMap<>();
+  private final Map<Long, Integer> keyIndexes = new LinkedHashMap<>();
+  private final Map<AccessSite, Integer> siteIndexes = new LinkedHashMap<>();
+  private final Set<Long> messageIds = new HashSet<>();
+  private @Nullable EventCodec eventCodec;
+  private long baseMicros;
+  private long previousAccessMicros;
   private int eventCount;
 
   public void addEvent(Event event) {
+    if (eventCodec == null) {
+      baseMicros = event.position().startMicros();
+      previousAccessMicros = baseMicros;
+      eventCodec =
+          EventCodec.createEncoder(
+              baseMicros, (writer, traceId) -> writeIndex(writer, traceIndexes, traceId));
+    }
     eventCodec.writeNext(metadata, content, event);
     for (Access access : event.accesses()) {
-      accessCodec.writeNext(accesses, AccessRecord.of(event, access));
+      addAccess(AccessRecord.of(event, access));
     }
-    lookupIds.add(event.position().traceId());
     for (MessageLink link : event.messages()) {
-      lookupIds.add(link.messageId());
+      messageIds.add(link.messageId());
     }
     eventCount += event.kind().eventCount();
   }
@@ -44,31 +57,55 @@ public final class BatchWriter {
   }
 
   public int getUncompressedBytes() {
-    return accesses.length() + metadata.length() + content.length();
+    return accesses.length()
+        + metadata.length()
+        + content.length()
+        + (traceIndexes.size() + keyIndexes.size()) * Long.BYTES;
   }
 
   /** Returns the batch of the events added since the previous call. */
   public Bytes finishBatch(BatchHeader header) {
-    output.clear();
-    output.writeSection(metadata);
-    output.writeRaw(content.array(), 0, content.length());
-    Bytes payload = output.toBytes();
-    output.clear();
-    output.writeByte(Batch.FORMAT_VERSION);
-    output.writeInt(0);
-    BatchHeaderCodec.writeHeader(output, header);
-    output.writeBytes(LookupFilter.of(lookupIds).bits());
-    output.writeSection(accesses);
-    output.writeVarLong(payload.length());
-    output.writeBytes(Bytes.wrap(Zstd.compress(payload.unwrap(), COMPRESSION_LEVEL)));
-    Bytes batch = output.toBytes();
-    ByteBuffer.wrap(batch.unwrap())
-        .putInt(Batch.CHECKSUM_OFFSET, Batch.computeChecksum(batch.unwrap()));
+    scratch.clear();
+    scratch.writeSection(metadata);
+    scratch.writeRaw(content.array(), 0, content.length());
+    byte[] payload = Zstd.compress(scratch.toBytes().unwrap(), COMPRESSION_LEVEL);
+    Bytes batch =
+        new BatchSections(
+                baseMicros,
+                toArray(traceIndexes.keySet()),
+                toArray(keyIndexes.keySet()),
+                List.copyOf(siteIndexes.keySet()),
+                ByteBuffer.wrap(accesses.array(), 0, accesses.length()),
+                scratch.length(),
+                ByteBuffer.wrap(payload))
+            .encodeBatch(header, toArray(messageIds), scratch);
+
     List.of(accesses, metadata, content).forEach(ByteWriter::clear);
-    lookupIds.clear();
-    accessCodec = new AccessCodec();
-    eventCodec = new EventCodec();
+    List.of(traceIndexes, keyIndexes, siteIndexes).forEach(Map::clear);
+    messageIds.clear();
+    eventCodec = null;
     eventCount = 0;
     return batch;
+  }
+
+  private void addAccess(AccessRecord access) {
+    accesses.writeSignedVarLong(access.position().startMicros() - previousAccessMicros);
+    previousAccessMicros = access.position().startMicros();
+    writeIndex(accesses, keyIndexes, access.keyHash());
+    writeIndex(accesses, siteIndexes, access.site());
+    writeIndex(accesses, traceIndexes, access.position().traceId());
+    scratch.clear();
+    access.writeTail(scratch);
+    accesses.writeSection(scratch);
+  }
+
+  private static <T> void writeIndex(ByteWriter writer, Map<T, Integer> indexes, T value) {
+    int nextIndex = indexes.size();
+    Integer index = indexes.putIfAbsent(value, nextIndex);
+    writer.writeVarLong(index == null ? nextIndex : index);
+  }
+
+  private static long[] toArray(Set<Long> ids) {
+    return ids.stream().mapToLong(Long::longValue).toArray();
   }
 }

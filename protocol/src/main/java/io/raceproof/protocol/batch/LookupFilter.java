@@ -2,7 +2,6 @@ package io.raceproof.protocol.batch;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
-import java.util.Set;
 
 /**
  * A Bloom filter of a batch's trace ids and message ids. All of an id's bits lie in one 64-byte
@@ -13,9 +12,9 @@ public record LookupFilter(Bytes bits) {
   private static final int BITS_SET_PER_ID = 12;
   private static final int BLOCK_BYTES = 64;
 
-  static LookupFilter of(Set<Long> ids) {
+  static LookupFilter of(long[] ids) {
     byte[] bits =
-        new byte[(ids.size() * BYTES_PER_ID + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES];
+        new byte[(ids.length * BYTES_PER_ID + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES];
     for (long id : ids) {
       int block = findBlock(id, bits.length);
       for (int round = 0; round < BITS_SET_PER_ID; round++) {

@@ -3,4 +3,9 @@ package io.raceproof.protocol.cluster;
 import java.util.Set;
 
 /** Key patterns that {@code service} has accessed, which the silence of its emitters affects. */
-public record ServicePatterns(String service, Set<Long> patternIds) {}
+public record ServicePatterns(String service, Set<Long> patternIds) {
+  /**
+   * A service with this many patterns has keys whose ids were not recognized, and may access any.
+   */
+  public static final int MAX_PATTERN_COUNT = 256;
+}

@@ -37,4 +37,8 @@ public record WindowDefect(
       case KEYS -> ids.contains(keyHash);
     };
   }
+
+  public boolean affectsAnyPattern() {
+    return scope == Scope.ALL || (scope == Scope.PATTERNS && !ids.isEmpty());
+  }
 }

@@ -78,6 +78,15 @@ public final class ByteReader {
     return count;
   }
 
+  /** Reads a varint that must be an index into a table of {@code size} entries. */
+  public int readIndex(int size) {
+    int index = readVarInt();
+    if (index >= size) {
+      throw new FormatException("index " + index + " exceeds a table of " + size + " entries");
+    }
+    return index;
+  }
+
   public Bytes readBytes() {
     int start = skipBytes(readVarInt());
     return Bytes.wrap(Arrays.copyOfRange(array, start, position));

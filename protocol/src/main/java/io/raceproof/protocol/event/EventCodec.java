@@ -4,6 +4,8 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Dictionary;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * The binary form of a sequence of events. Origins, sites and store names are written once and then
@@ -21,11 +23,38 @@ public final class EventCodec {
   private final Dictionary<String> names =
       new Dictionary<>(ByteWriter::writeString, ByteReader::readString);
   private final Dictionary<Site> sites = new Dictionary<>(this::writeSite, this::readSite);
-  private final Dictionary<Long> traceIds =
-      new Dictionary<>(ByteWriter::writeLong, ByteReader::readLong);
+
   private final Dictionary<TaskState> taskStates =
       new Dictionary<>(EventCodec::writeTaskState, EventCodec::readTaskState);
+  private final ObjLongConsumer<ByteWriter> traceIdWriter;
+  private final ToLongFunction<ByteReader> traceIdReader;
   private long previousStartMicros;
+
+  /** Creates a codec for a sequence that holds its own trace ids and absolute times. */
+  public EventCodec() {
+    this(0, ByteWriter::writeLong, ByteReader::readLong);
+  }
+
+  private EventCodec(
+      long baseMicros,
+      ObjLongConsumer<ByteWriter> traceIdWriter,
+      ToLongFunction<ByteReader> traceIdReader) {
+    this.previousStartMicros = baseMicros;
+    this.traceIdWriter = traceIdWriter;
+    this.traceIdReader = traceIdReader;
+  }
+
+  /** Creates an encoder whose caller stores {@code baseMicros} and the trace ids. */
+  public static EventCodec createEncoder(
+      long baseMicros, ObjLongConsumer<ByteWriter> traceIdWriter) {
+    return new EventCodec(baseMicros, traceIdWriter, ByteReader::readLong);
+  }
+
+  /** Creates the decoder that matches {@link #createEncoder}. */
+  public static EventCodec createDecoder(
+      long baseMicros, ToLongFunction<ByteReader> traceIdReader) {
+    return new EventCodec(baseMicros, ByteWriter::writeLong, traceIdReader);
+  }
 
   /** Writes one self-contained event. */
   public static void writeEvent(ByteWriter writer, Event event) {
@@ -108,7 +137,7 @@ public final class EventCodec {
   }
 
   private void writePosition(ByteWriter writer, Position position) {
-    traceIds.writeValue(writer, position.traceId());
+    traceIdWriter.accept(writer, position.traceId());
     position.label().writeTo(writer);
     writer.writeSignedVarLong(position.startMicros() - previousStartMicros);
     writer.writeSignedVarLong(position.startMicros() - position.traceStartMicros());
@@ -117,7 +146,7 @@ public final class EventCodec {
   }
 
   private Position readPosition(ByteReader reader) {
-    long traceId = traceIds.readValue(reader);
+    long traceId = traceIdReader.applyAsLong(reader);
     Label label = Label.readFrom(reader);
     long start = previousStartMicros + reader.readSignedVarLong();
     previousStartMicros = start;
