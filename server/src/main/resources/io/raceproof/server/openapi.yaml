@@ -15,6 +15,7 @@ paths:
         - {name: harm, in: query, schema: {$ref: "#/components/schemas/Harm"}}
         - {name: service, in: query, schema: {type: string}}
         - {name: text, in: query, description: "Part of the id, summary, a key or an owner", schema: {type: string}}
+        - &format {name: format, in: query, schema: {enum: [json, text], default: json}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
       responses:
@@ -49,6 +50,7 @@ paths:
   /api/v1/status:
     get:
       summary: Get the ledger, windows, nodes, emitters and replay queue
+      parameters: [*format]
       responses:
         "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: *error

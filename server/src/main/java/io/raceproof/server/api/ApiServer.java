@@ -1,5 +1,7 @@
 package io.raceproof.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.javalin.Javalin;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -8,6 +10,7 @@ import io.raceproof.controller.Controller;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.rpc.ApiError;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.security.Credentials;
@@ -16,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -123,6 +127,20 @@ public final class ApiServer implements AutoCloseable {
 
   static void sendJson(Context context, Object value) {
     context.contentType("application/json").result(Json.encodeValue(value));
+  }
+
+  /** Sends {@code value} as JSON, or as text if the request has {@code format=text}. */
+  static <T> void sendJsonOrText(Context context, T value, Function<T, String> renderText) {
+    switch (Objects.requireNonNullElse(context.queryParam("format"), "json")) {
+      case "json" -> sendJson(context, value);
+      case "text" ->
+          context
+              .contentType(ReportFormat.TEXT.getContentType())
+              .result(renderText.apply(value).getBytes(UTF_8));
+      default ->
+          throw new IllegalArgumentException(
+              "unknown format '" + context.queryParam("format") + "'; expected json or text");
+    }
   }
 
   private static void sendError(Context context, int status, Exception exception) {

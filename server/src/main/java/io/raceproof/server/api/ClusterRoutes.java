@@ -9,6 +9,7 @@ import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.server.report.StatusReport;
 import java.io.IOException;
 import java.util.NoSuchElementException;
 
@@ -29,7 +30,7 @@ final class ClusterRoutes {
   void addRoutes(RoutesConfig routes) {
     routes.get(
         "/api/v1/status",
-        context -> ApiServer.sendJson(context, status.getStatus()),
+        context -> ApiServer.sendJsonOrText(context, status.getStatus(), StatusReport::renderText),
         Permission.READ);
     routes.get(
         "/api/v1/emitters",

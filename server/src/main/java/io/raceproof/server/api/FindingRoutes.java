@@ -13,6 +13,7 @@ import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.server.config.EnumNames;
+import io.raceproof.server.report.FindingListText;
 import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.ui.CoveragePage;
 import io.raceproof.server.ui.FindingDetailPage;
@@ -58,8 +59,8 @@ final class FindingRoutes {
 
   private void listFindings(Context context) throws IOException {
     FindingPage page = findings.listFindings(parseQuery(context, Integer.MAX_VALUE));
-    ApiServer.sendJson(
-        context.header("X-Total-Count", Integer.toString(page.matchCount())), page.findings());
+    context.header("X-Total-Count", Integer.toString(page.matchCount()));
+    ApiServer.sendJsonOrText(context, page.findings(), FindingListText::renderFindings);
   }
 
   private void sendReport(Context context) throws IOException {

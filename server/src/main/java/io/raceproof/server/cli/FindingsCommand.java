@@ -1,13 +1,7 @@
 package io.raceproof.server.cli;
 
-import io.raceproof.protocol.finding.Finding;
-import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.json.Json;
-import io.raceproof.server.document.Labels;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,48 +34,13 @@ final class FindingsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     byte[] response =
         api.fetchResource(
-            "findings?state=%s&service=%s&harm=%s"
+            "findings?state=%s&service=%s&harm=%s&format=%s"
                 .formatted(
                     ApiOptions.encodeSegment(state),
                     ApiOptions.encodeSegment(service),
-                    ApiOptions.encodeSegment(harm)));
-    if (json.enabled) {
-      Terminal.printBytes(response);
-      return Main.EXIT_OK;
-    }
-    String text =
-        Stream.of(Json.decodeValue(response, Finding[].class))
-            .map(FindingsCommand::describeFinding)
-            .collect(Collectors.joining("\n"));
-    Terminal.printText(
-        text.isEmpty()
-            ? "No finding matches. `raceproof status` shows what is being watched."
-            : text);
+                    ApiOptions.encodeSegment(harm),
+                    json.getFormat()));
+    Terminal.printBytes(response);
     return Main.EXIT_OK;
-  }
-
-  private static String describeFinding(Finding finding) {
-    String harm =
-        finding.harm() == null
-            ? ""
-            : "  "
-                + Json.formatEnum(finding.harm())
-                + " ("
-                + Labels.formatName(finding.evidence())
-                + ")";
-    String reason = finding.state() == FindingState.CONFIRMED ? "" : "  " + finding.reason() + "\n";
-    return finding.id()
-        + "  "
-        + Json.formatEnum(finding.state())
-        + harm
-        + "\n  "
-        + finding.summary()
-        + "\n"
-        + reason
-        + "  services: "
-        + String.join(", ", finding.services())
-        + "; occurrences: "
-        + finding.occurrenceCount()
-        + "\n";
   }
 }

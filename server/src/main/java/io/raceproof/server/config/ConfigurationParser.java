@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,9 +38,12 @@ final class ConfigurationParser {
   private ConfigurationParser() {}
 
   static ServerConfiguration parseFile(Path file) {
-    return YamlValue.readFile(file)
-        .map(ConfigurationParser::parseRoot)
-        .orElse(new ServerConfiguration(Configuration.EMPTY, null));
+    return parseContent(file).orElse(ServerConfiguration.EMPTY);
+  }
+
+  /** Returns nothing if the file holds only comments and white space. */
+  static Optional<ServerConfiguration> parseContent(Path file) {
+    return YamlValue.readFile(file).map(ConfigurationParser::parseRoot);
   }
 
   private static ServerConfiguration parseRoot(YamlValue root) {

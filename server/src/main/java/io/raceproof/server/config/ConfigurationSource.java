@@ -20,6 +20,7 @@ public final class ConfigurationSource {
   private volatile ServerConfiguration current;
   private volatile boolean valid = true;
   private long loadedFingerprint;
+  private boolean hadContent;
 
   /** Loads the configuration, or throws {@link IllegalArgumentException}. */
   public ConfigurationSource(@Nullable Path file, LocalCatalog localCatalog) {
@@ -60,10 +61,15 @@ public final class ConfigurationSource {
   }
 
   private ServerConfiguration parseFiles() {
-    ServerConfiguration parsed =
-        file == null
-            ? new ServerConfiguration(Configuration.EMPTY, null)
-            : ConfigurationParser.parseFile(file);
+    Optional<ServerConfiguration> content =
+        Optional.ofNullable(file).flatMap(ConfigurationParser::parseContent);
+    if (content.isEmpty() && hadContent) {
+      // A file is empty for a moment while it is rewritten, which must not lift its suppressions.
+      throw new IllegalArgumentException(
+          file + " has become empty; write {} to remove every setting");
+    }
+    hadContent = content.isPresent();
+    ServerConfiguration parsed = content.orElse(ServerConfiguration.EMPTY);
     Map<String, ServiceEntry> services = new LinkedHashMap<>(parsed.configuration().services());
     for (Path entryFile : localCatalog.listFiles()) {
       ConfigurationParser.parseFile(entryFile)

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A configuration file. Only {@code configuration} is passed into sandboxes. */
 public record ServerConfiguration(Configuration configuration, @Nullable Webhook webhook) {
+  static final ServerConfiguration EMPTY = new ServerConfiguration(Configuration.EMPTY, null);
+
   /**
    * The receiver of new reports.
    *

@@ -4,16 +4,19 @@ import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.server.document.Document;
 import io.raceproof.server.document.Document.Block;
 import io.raceproof.server.document.Document.Heading;
 import io.raceproof.server.document.Document.Table;
 import io.raceproof.server.document.Labels;
+import io.raceproof.server.document.TextRenderer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,13 @@ public final class StatusReport {
   private static final int MAX_ROWS = 50;
 
   private StatusReport() {}
+
+  public static String renderText(ClusterStatus status) {
+    String alerts =
+        status.alerts().stream().map(alert -> "ALERT: " + alert).collect(Collectors.joining("\n"));
+    return TextRenderer.renderDocument(
+        new Document(alerts.isEmpty() ? "No alerts." : alerts, listBlocks(status)));
+  }
 
   /** Returns the sections that have rows. */
   public static List<Block> listBlocks(ClusterStatus status) {

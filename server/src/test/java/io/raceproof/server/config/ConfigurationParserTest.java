@@ -158,6 +158,17 @@ class ConfigurationParserTest {
     assertThat(services.get("../orders").env()).isEqualTo(Map.of("VALUE", value));
   }
 
+  @Test
+  void reloadOfATruncatedFileKeepsTheConfiguration() throws IOException {
+    Path file = Files.writeString(directory.resolve("file.yaml"), SAMPLE);
+    ConfigurationSource source =
+        new ConfigurationSource(file, new LocalCatalog(directory.resolve("catalog")));
+    Files.writeString(file, "");
+
+    assertThatThrownBy(source::reloadFiles).hasMessageContaining("has become empty");
+    assertThat(source.getConfiguration()).isEqualTo(parseText(SAMPLE));
+  }
+
   private Configuration parseText(String text) throws IOException {
     return parseBytes(text.getBytes(UTF_8));
   }
