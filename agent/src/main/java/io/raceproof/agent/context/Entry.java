@@ -68,7 +68,7 @@ public final class Entry {
   public CausalContext respond() {
     Task current = Tracer.getCurrentTask();
     Label released =
-        (current != null && current.scope == task.scope ? current : task).releaseLabel();
+        (current != null && current.scope == task.scope ? current : task).detachLabel();
     respondedMicros = Step.readClock();
     task.scope.detach();
     return task.scope.createContext(released, respondedMicros);

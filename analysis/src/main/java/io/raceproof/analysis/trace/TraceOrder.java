@@ -34,10 +34,10 @@ public final class TraceOrder {
     Deque<Label> successors = new ArrayDeque<>(List.of(earlier));
     while (!successors.isEmpty()) {
       Label label = successors.remove();
-      if (label.precedes(later)) {
+      if (label.precedes(later) || (label.equals(later) && !label.equals(earlier))) {
         return true;
       }
-      unused.removeIf(join -> label.precedes(join.source) && successors.add(join.target));
+      unused.removeIf(join -> (label.equals(join.source) || label.precedes(join.source)) && successors.add(join.target));
     }
     return false;
   }

@@ -1,27 +1,31 @@
 package io.raceproof.protocol.clock;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
 
 /**
  * Issues the labels of one task. A label may omit order, and then says so, but never invents it.
  * Thread-safe, because a task's replies can arrive on other threads.
  */
 public final class TaskClock {
-  /** Past this many unjoined branches, labels claim no order at all and are inexact. */
-  public static final int MAX_UNJOINED_COUNT = 64;
+  
 
-  private static final List<StepPath> ALL_UNJOINED = List.of(StepPath.ROOT);
+  private final NavigableSet<StepPath> unjoined;
+  /** The list that labels share until {@code unjoined} changes. */
+  private @Nullable List<StepPath> unjoinedSnapshot;
+  /** Whether {@code unjoined} lacks branches from before the fork, so that it must stay full. */
+private final boolean truncated;
 
-  private StepPath branch;
-  private List<StepPath> unjoined;
+private StepPath branch;
   private boolean inexact;
   private int nextStep;
 
   private TaskClock(Label fork) {
     branch = fork.path();
-    unjoined = fork.unjoined();
-    inexact = fork.inexact();
+    unjoined = new TreeSet<>(fork.unjoined());
+    inexact = fork.inexact(); truncated = fork.isTruncated();
   }
 
   /** Starts a trace's root task. Its first label, with step 0, belongs to the root entry. */
@@ -29,9 +33,7 @@ public final class TaskClock {
     return new TaskClock(Label.of());
   }
 
-  /**
-   * Starts the task that {@code fork} forked. In a callee, its first label belongs to the entry.
-   */
+  /** Starts the task that {@code fork} forked. In a callee, its first label belongs to the entry. */
   public static TaskClock startBranch(Label fork) {
     return new TaskClock(fork);
   }
@@ -46,71 +48,64 @@ public final class TaskClock {
     return label;
   }
 
-  /**
-   * Returns the next step's label without taking the step. It follows all that this task has done.
-   */
+  /** Returns the next step's label without taking the step. It follows all that this task has done. */
   public synchronized Label peekLabel() {
-    boolean capped = unjoined.size() > MAX_UNJOINED_COUNT;
-    return new Label(
-        branch.appendStep(nextStep), capped ? ALL_UNJOINED : unjoined, inexact || capped);
+    boolean capped = unjoined.size() >= Label.MAX_UNJOINED_COUNT;
+    if (unjoinedSnapshot == null) {
+      unjoinedSnapshot = capped ? unjoined.stream().limit(Label.MAX_UNJOINED_COUNT).toList() : List.copyOf(unjoined);
+    }
+    return new Label(branch.appendStep(nextStep), unjoinedSnapshot, inexact || capped);
   }
 
   /** Takes a step that starts a concurrent branch, such as a call or a submitted task. */
   public synchronized Label forkBranch() {
     Label fork = nextLabel();
-    List<StepPath> extended = new ArrayList<>(unjoined);
-    extended.add(fork.path());
-    unjoined = List.copyOf(extended);
+    unjoined.add(fork.path());
+    unjoinedSnapshot = null;
     return fork;
   }
 
   /**
-   * Returns the label to hand to a joiner while this task continues, as after a response or a latch
-   * count-down. The task's later steps move to a branch that the joiner has not joined.
+   * Returns the label to hand to a joiner while this task continues, as at a latch count-down. The
+   * task's later steps move to a branch that the joiner has not joined, and may join later.
    */
   public synchronized Label releaseLabel() {
-    List<StepPath> unjoinedBefore = unjoined;
-    Label continuation = forkBranch();
+    StepPath continuation = forkBranch().path();
     Label released = peekLabel();
-    branch = continuation.path();
-    unjoined = unjoinedBefore;
+    unjoined.remove(continuation);
+    unjoinedSnapshot = null;
+    branch = continuation;
     nextStep = 1;
     return released;
   }
 
   /**
-   * Orders this task's later steps after the task of {@code joinedBranch}, which ended at {@code
-   * last}.
+   * Returns the label for a response. The task's later steps move under {@link
+   * StepPath#DETACHED_STEP}, which unlike {@link #releaseLabel} adds nothing to the caller's labels.
+   */
+  public synchronized Label detachLabel() {
+    Label released = peekLabel();
+    branch = branch.appendStep(StepPath.DETACHED_STEP);
+    nextStep = 1;
+    return released;
+  }
+
+  /**
+   * Orders this task's later steps after the task of {@code joinedBranch}, which ended at {@code last}.
    *
-   * @return false if labels cannot express the whole join, so that the caller must record a join
-   *     event
+   * @return false if labels cannot express the whole join, so that the caller must record a join event
    */
   public synchronized boolean joinBranch(StepPath joinedBranch, Label last) {
-    if (last.precedes(new Label(branch.appendStep(nextStep), unjoined, false))) {
-      return true;
-    }
-    if (!unjoined.contains(joinedBranch)
-        || last.unjoined().stream().anyMatch(joinedBranch::isInside)) {
-      inexact = true;
-      return false;
-    }
-    boolean exact = !last.inexact();
-    List<StepPath> merged = new ArrayList<>();
-    for (StepPath open : unjoined) {
-      if (open.equals(joinedBranch)) {
-        for (StepPath inner : last.unjoined()) {
-          if (inner.isInside(joinedBranch)) {
-            merged.add(inner);
-          }
-        }
-      } else {
-        merged.add(open);
-        // The joined task may itself have joined an earlier sibling.
-        exact &= open.compareTo(joinedBranch) > 0 || last.unjoined().contains(open);
-      }
-    }
-    unjoined = List.copyOf(merged);
-    inexact |= !exact;
+    if (last.precedes(peekLabel())) { return true; }
+List<StepPath> innerBranches = new ArrayList<>(last.unjoined());
+innerBranches.removeIf(open -> !open.isInside(joinedBranch));
+boolean overflowing = innerBranches.size() > 1 && unjoined.size() + innerBranches.size() > Label.MAX_UNJOINED_COUNT;
+if (truncated || last.isTruncated() || overflowing || !unjoined.remove(joinedBranch)) { inexact = true; return false; }
+unjoinedSnapshot = null;
+// The joined task may itself have joined an earlier sibling.
+boolean exact = !last.inexact() && unjoined.headSet(joinedBranch).stream().allMatch(open -> last.findUnjoinedBranch(open.appendStep(0)).isPresent());
+unjoined.addAll(innerBranches);
+inexact |= !exact;
     return exact;
   }
 }

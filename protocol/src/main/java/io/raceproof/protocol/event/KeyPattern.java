@@ -12,6 +12,7 @@ public final class KeyPattern {
   private static final String SEGMENT_DELIMITERS = ":/|#=&?,; ";
   private static final int MAX_WORD_SEGMENT_LENGTH = 40;
   private static final int MIN_HEX_ID_LENGTH = 8;
+  private static final int MIN_WORD_LENGTH = 3;
 
   private KeyPattern() {}
 
@@ -34,45 +35,76 @@ public final class KeyPattern {
     return pattern.toString();
   }
 
+  /** Keeps the words around an id, as in {@code stock_42_count}. An email address has none. */
   private static void appendSegment(String key, int start, int end, StringBuilder pattern) {
-    if (isId(key, start, end)) {
-      pattern.append(key, start, skipLeadingWords(key, start, end)).append(PLACEHOLDER);
+    if (isEmailAddress(key, start, end)) {
+      pattern.append(PLACEHOLDER);
+    } else if (containsId(key, start, end)) {
+      int idStart = skipLeadingWords(key, start, end);
+      pattern.append(key, start, idStart).append(PLACEHOLDER).append(key, skipTrailingWords(key, idStart, end), end);
     } else {
       pattern.append(key, start, end);
     }
   }
 
-  private static boolean isId(String key, int start, int end) {
+  private static boolean isEmailAddress(String key, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (key.charAt(index) == '@' || (key.charAt(index) == '%' && key.startsWith("%40", index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean containsId(String key, int start, int end) {
     boolean hexadecimal = end - start >= MIN_HEX_ID_LENGTH;
     for (int index = start; index < end; index++) {
       char character = key.charAt(index);
-      if ((character >= '0' && character <= '9') || character == '@' || character == '\\') {
+      if ((character >= '0' && character <= '9') || character == '\\') {
         return true;
       }
-      hexadecimal &= Character.digit(character, 16) >= 0;
+      hexadecimal = hexadecimal && Character.digit(character, 16) >= 0;
     }
     return hexadecimal || end - start > MAX_WORD_SEGMENT_LENGTH;
   }
 
-  /**
-   * Returns the index after the words that prefix an id, such as {@code stock_} in {@code
-   * stock_42}.
-   */
   private static int skipLeadingWords(String key, int start, int end) {
     int wordStart = start;
-    boolean hexadecimal = true;
     for (int index = start; index < end; index++) {
-      char character = key.charAt(index);
-      if (isLowerCase(character)) {
-        hexadecimal &= character <= 'f';
-      } else if ((character == '-' || character == '_') && index - wordStart >= 3 && !hexadecimal) {
+      if (isWordSeparator(key.charAt(index))) {
+        if (!isWord(key, wordStart, index)) {
+          break;
+        }
         wordStart = index + 1;
-        hexadecimal = true;
-      } else {
-        break;
       }
     }
     return wordStart;
+  }
+
+  private static int skipTrailingWords(String key, int start, int end) {
+    int wordEnd = end;
+    for (int index = end - 1; index > start; index--) {
+      if (isWordSeparator(key.charAt(index))) {
+        if (!isWord(key, index + 1, wordEnd)) {
+          break;
+        }
+        wordEnd = index;
+      }
+    }
+    return wordEnd;
+  }
+
+  private static boolean isWord(String key, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (!isLowerCase(key.charAt(index))) {
+        return false;
+      }
+    }
+    return end - start >= MIN_WORD_LENGTH && !containsId(key, start, end);
+  }
+
+  private static boolean isWordSeparator(char character) {
+    return character == '-' || character == '_' || character == '.';
   }
 
   private static boolean isLowerCase(char character) {
