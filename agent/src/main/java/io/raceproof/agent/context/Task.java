@@ -79,7 +79,8 @@ public final class Task implements Joinable {
   }
 
   /** Returns all work so far, for a joiner that does not wait for this task's end. */
-  public synchronized Joinable release() { closeBranch(clock.getBranch(), clock.releaseLabel());
+  public synchronized Joinable release() {
+    closeBranch(clock.getBranch(), clock.releaseLabel());
     List<Release> released = releases;
     return joiner -> joinAll(released, joiner);
   }
@@ -106,7 +107,8 @@ public final class Task implements Joinable {
   }
 
   /** Returns a label on the task's first branch that follows all work so far. */
-  synchronized Label detachLabel() {closeBranch(clock.getBranch(), clock.detachLabel());
+  synchronized Label detachLabel() {
+    closeBranch(clock.getBranch(), clock.detachLabel());
     Label latest = releases.get(releases.size() - 1).last();
     return new Label(releases.get(0).last().path(), latest.unjoined(), latest.inexact());
   }

@@ -3,7 +3,6 @@ package io.raceproof.analysis.shard;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
-import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +25,15 @@ final class Anomalies {
     boolean replacing =
         later.access().type() == AccessType.WRITE || later.access().type() == AccessType.DELETE;
     AccessRecord basis = later.basis();
-    if (basis != null && basis.overlapsField(earlier.access())) {
-      if (hasMissedWrite(basis, earlier.access(), earlier.basis())) {
-        return replacing ? Anomaly.OVERWRITTEN_READ : Anomaly.SHARED_CHECK;
-      }
+    // No third write can have restored the old value between consecutive writes, so times are
+    // ignored.
+    long clockErrorMicros =
+        conflict.relation() == Conflict.Relation.SEQUENTIAL
+            ? Long.MAX_VALUE
+            : MAX_CLOCK_ERROR_MICROS;
+    if (basis != null
+        && hasMissedWrite(basis, earlier.access(), earlier.basis(), clockErrorMicros)) {
+      return replacing ? Anomaly.OVERWRITTEN_READ : Anomaly.SHARED_CHECK;
     }
     return replacing
             && isIssuedBefore(later.getPosition(), earlier.getPosition())
@@ -49,7 +53,7 @@ final class Anomalies {
       return false;
     }
     for (AccessRecord write : reader.laterWrites()) {
-      if (basis.overlapsField(write) && hasMissedWrite(basis, write, reader.access())) {
+      if (hasMissedWrite(basis, write, reader.access(), MAX_CLOCK_ERROR_MICROS)) {
         return true;
       }
     }
@@ -60,26 +64,32 @@ final class Anomalies {
    * Whether the store ran {@code read} before {@code write}. Values decide where they can, because
    * the commands may have overlapped and clocks are inexact.
    */
-  static boolean hasMissedWrite(
-      AccessRecord read, AccessRecord write, @Nullable AccessRecord writerBasis) {
+  private static boolean hasMissedWrite(
+      AccessRecord read,
+      AccessRecord write,
+      @Nullable AccessRecord writerBasis,
+      long clockErrorMicros) {
+    if (!read.overlapsField(write)) {
+      return false;
+    }
     if (read.position().endMicros() < write.position().startMicros()) {
       return true;
     }
-    if (read.type().isWrite()
-        || (read.fieldHash() == write.fieldHash() && read.before().isKnownEqual(write.after()))) {
+    boolean sameField = read.fieldHash() == write.fieldHash();
+    boolean sharedValue =
+        writerBasis != null
+            && writerBasis.fieldHash() == read.fieldHash()
+            && read.before().isKnownEqual(writerBasis.before());
+    if (!sharedValue
+        || read.type().isWrite()
+        || (sameField && read.before().isKnownEqual(write.after()))) {
       return false;
     }
-    boolean overlapping = read.position().startMicros() <= write.position().endMicros();
-    // An absent value after the write may be an expiry.
-    return writerBasis != null
-        && writerBasis.fieldHash() == read.fieldHash()
-        && read.before().isKnownEqual(writerBasis.before())
-        && (overlapping
-            || (read.before().kind() != ValueSummary.Kind.ABSENT
-                && write.after().kind() == read.before().kind()
-                && write.fieldHash() == read.fieldHash()
-                && read.position().startMicros() - write.position().endMicros()
-                    <= MAX_CLOCK_ERROR_MICROS));
+    // Unless the value that was read contradicts the write, only overlapping commands can swap.
+    boolean contradicting =
+        sameField && write.after().kind() == read.before().kind() && !read.site().derivedValues();
+    return read.position().startMicros() - write.position().endMicros()
+        <= (contradicting ? clockErrorMicros : 0);
   }
 
   private static boolean isIssuedBefore(Position position, Position other) {

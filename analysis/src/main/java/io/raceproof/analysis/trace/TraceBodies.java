@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -34,6 +35,7 @@ public final class TraceBodies {
                 event -> {
                   Event entry =
                       event.kind() == EventKind.CALL
+                              && event.operation().protocol() == Protocol.HTTP
                           ? eventsByPath.get(event.getPath().appendStep(0))
                           : null;
                   return entry == null

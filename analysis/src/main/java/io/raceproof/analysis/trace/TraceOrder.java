@@ -37,7 +37,10 @@ public final class TraceOrder {
       if (label.precedes(later) || (label.equals(later) && !label.equals(earlier))) {
         return true;
       }
-      unused.removeIf(join -> (label.equals(join.source) || label.precedes(join.source)) && successors.add(join.target));
+      unused.removeIf(
+          join ->
+              (label.equals(join.source) || label.precedes(join.source))
+                  && successors.add(join.target));
     }
     return false;
   }

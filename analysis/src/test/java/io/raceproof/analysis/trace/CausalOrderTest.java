@@ -1,18 +1,23 @@
 package io.raceproof.analysis.trace;
 
-import io.raceproof.protocol.clock.TaskClock;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.trace.RandomExecution.Step;
+import io.raceproof.protocol.clock.Label;
+import java.util.function.BiPredicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.BiPredicate;
-import io.raceproof.analysis.trace.RandomExecution.Step;
 
 class CausalOrderTest {
   @Property(tries = 150)
   void labelsEqualVectorClocksWithTimeoutsOneWayCallsAndDetachedWork(@ForAll long seed) {
     RandomExecution execution = new RandomExecution(seed, true, 0);
     assertThat(execution.joins).isEmpty();
-    assertAllPairs(execution, (first, second) -> !second.label().inexact() && first.label().precedes(second.label()) == first.happensBefore(second));
+    assertAllPairs(
+        execution,
+        (first, second) ->
+            !second.label().inexact()
+                && first.label().precedes(second.label()) == first.happensBefore(second));
   }
 
   @Property(tries = 150)
@@ -23,19 +28,32 @@ class CausalOrderTest {
   @Property(tries = 40)
   void labelsPastTheSizeCapAreExactWithJoinEvents(@ForAll long seed, @ForAll boolean structured) {
     RandomExecution execution = new RandomExecution(seed, structured, Label.MAX_UNJOINED_COUNT + 2);
-    assertThat(execution.steps).anyMatch(step -> step.label().inexact()).allMatch(step -> step.label().unjoined().size() <= Label.MAX_UNJOINED_COUNT);
+    assertThat(execution.steps)
+        .anyMatch(step -> step.label().inexact())
+        .allMatch(step -> step.label().unjoined().size() <= Label.MAX_UNJOINED_COUNT);
     assertSoundAndCompletedByJoins(execution);
   }
 
   private static void assertSoundAndCompletedByJoins(RandomExecution execution) {
-    assertAllPairs(execution, (first, second) -> first.label().precedes(second.label()) ? first.happensBefore(second) : second.label().inexact() || !first.happensBefore(second));
+    assertAllPairs(
+        execution,
+        (first, second) ->
+            first.label().precedes(second.label())
+                ? first.happensBefore(second)
+                : second.label().inexact() || !first.happensBefore(second));
     TraceOrder order = new TraceOrder(execution.joins);
-    assertAllPairs(execution, (first, second) -> order.precedes(first.label(), second.label()) == first.happensBefore(second));
+    assertAllPairs(
+        execution,
+        (first, second) ->
+            order.precedes(first.label(), second.label()) == first.happensBefore(second));
   }
 
   private static void assertAllPairs(RandomExecution execution, BiPredicate<Step, Step> condition) {
     for (Step first : execution.steps) {
-      assertThat(execution.steps.stream().filter(second -> !condition.test(first, second)).findFirst()).as("counterexample for %s", first).isEmpty();
+      assertThat(
+              execution.steps.stream().filter(second -> !condition.test(first, second)).findFirst())
+          .as("counterexample for %s", first)
+          .isEmpty();
     }
   }
 }

@@ -23,7 +23,10 @@ final class RandomExecution {
     }
   }
 
-  /** A response, a latch count-down or the end of a task. Nobody joins it after a timeout or a one-way call. */
+  /**
+   * A response, a latch count-down or the end of a task. Nobody joins it after a timeout or a
+   * one-way call.
+   */
   private record Signal(Task parent, StepPath branch, Label label, Map<Integer, Integer> vector) {}
 
   private record Task(int id, Task parent, TaskClock clock, Map<Integer, Integer> vector) {}
@@ -44,7 +47,8 @@ final class RandomExecution {
     Task root = startTask(null, TaskClock.startRoot(), Map.of());
     IntStream.range(0, initialForkCount).forEach(index -> forkTask(root));
     for (int count = 0; count < 150; count++) {
-      runAction(random.nextInt(3) == 0 ? root : runningTasks.get(random.nextInt(runningTasks.size())));
+      runAction(
+          random.nextInt(3) == 0 ? root : runningTasks.get(random.nextInt(runningTasks.size())));
     }
   }
 
@@ -76,17 +80,19 @@ final class RandomExecution {
     }
     StepPath branch = task.clock.getBranch();
     int kind = random.nextInt(structured ? 2 : 3);
-    Label label = switch (kind) {
-      case 0 -> task.clock.nextLabel();
-      case 1 -> task.clock.detachLabel();
-      default -> task.clock.releaseLabel();
-    };
+    Label label =
+        switch (kind) {
+          case 0 -> task.clock.nextLabel();
+          case 1 -> task.clock.detachLabel();
+          default -> task.clock.releaseLabel();
+        };
     runningTasks.removeIf(running -> kind == 0 && running.id == task.id);
     signals.add(new Signal(task.parent, branch, label, Map.copyOf(task.vector)));
   }
 
   private void joinSignal(Task task) {
-    List<Signal> candidates = signals.stream().filter(signal -> !structured || signal.parent.id == task.id).toList();
+    List<Signal> candidates =
+        signals.stream().filter(signal -> !structured || signal.parent.id == task.id).toList();
     if (candidates.isEmpty()) {
       return;
     }
@@ -104,6 +110,8 @@ final class RandomExecution {
     ByteWriter writer = new ByteWriter(16);
     label.writeTo(writer);
     task.vector.merge(task.id, 1, Integer::sum);
-    steps.add(new Step(task.id, Label.readFrom(new ByteReader(writer.toBytes())), Map.copyOf(task.vector)));
+    steps.add(
+        new Step(
+            task.id, Label.readFrom(new ByteReader(writer.toBytes())), Map.copyOf(task.vector)));
   }
 }

@@ -1,32 +1,36 @@
 package io.raceproof.protocol.clock;
 
-import io.raceproof.protocol.codec.FormatException;
-import java.util.Optional;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.FormatException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A step's causal position inside one trace.
  *
- * @param unjoined the branches forked in this step's past and not yet joined, in path order. Detached branches are never joined, so they are not listed
+ * @param unjoined the branches forked in this step's past and not yet joined, in path order.
+ *     Detached branches are never joined, so they are not listed
  * @param inexact whether the step has predecessors that this label omits; the trace's join events
  *     then decide
  */
 public record Label(StepPath path, List<StepPath> unjoined, boolean inexact) {
   /** A label that lists this many branches is truncated: every later branch counts as unjoined. */
-public static final int MAX_UNJOINED_COUNT = 64;
+  public static final int MAX_UNJOINED_COUNT = 64;
 
-public static Label of(int... steps) {
+  public static Label of(int... steps) {
     return new Label(StepPath.of(steps), List.of(), false);
   }
 
   public static Label readFrom(ByteReader reader) {
     StepPath path = StepPath.readFrom(reader);
     int countAndFlag = reader.readVarInt();
-    if (countAndFlag >> 1 > MAX_UNJOINED_COUNT) { throw new FormatException((countAndFlag >> 1) + " unjoined branches exceed the limit of " + MAX_UNJOINED_COUNT); }
-List<StepPath> unjoined = new ArrayList<>();
+    if (countAndFlag >> 1 > MAX_UNJOINED_COUNT) {
+      throw new FormatException(
+          (countAndFlag >> 1) + " unjoined branches exceed the limit of " + MAX_UNJOINED_COUNT);
+    }
+    List<StepPath> unjoined = new ArrayList<>();
     for (int index = 0; index < countAndFlag >> 1; index++) {
       unjoined.add(StepPath.readRelativeTo(reader, path));
     }
@@ -41,19 +45,38 @@ List<StepPath> unjoined = new ArrayList<>();
     }
   }
 
-  boolean isTruncated() { return unjoined.size() == MAX_UNJOINED_COUNT; }
+  boolean isTruncated() {
+    return unjoined.size() == MAX_UNJOINED_COUNT;
+  }
 
-/** Whether this step happens before {@code later}. Exact unless {@code later} is inexact. */
-  public boolean precedes(Label later) { return path.compareTo(later.path) < 0 && later.findUnjoinedBranch(path).isEmpty(); }
+  /** Whether this step happens before {@code later}. Exact unless {@code later} is inexact. */
+  public boolean precedes(Label later) {
+    return path.compareTo(later.path) < 0 && later.findUnjoinedBranch(path).isEmpty();
+  }
 
-/** Returns the branch that contains the earlier step {@code step} and that this step has not joined. */
-public Optional<StepPath> findUnjoinedBranch(StepPath step) {
-int sharedDepth = step.getSharedDepth(path);
-if (sharedDepth >= step.depth() - 1) {
-// A step of this task or of an ancestor.
-return Optional.empty(); }
-for (StepPath branch : unjoined) { if (step.isInside(branch)) { return Optional.of(branch); } }
-if (isTruncated() && step.compareTo(unjoined.get(MAX_UNJOINED_COUNT - 1)) > 0) { return Optional.of(step.getPrefix(sharedDepth + 1)); }
-for (int index = sharedDepth; index < step.depth(); index++) { if (step.getStep(index) == StepPath.DETACHED_STEP) { return Optional.of(step.getPrefix(index + 1)); } }
-return Optional.empty(); }
+  /**
+   * Returns the branch that contains the earlier step {@code step} and that this step has not
+   * joined.
+   */
+  public Optional<StepPath> findUnjoinedBranch(StepPath step) {
+    int sharedDepth = step.getSharedDepth(path);
+    if (sharedDepth >= step.depth() - 1) {
+      // A step of this task or of an ancestor.
+      return Optional.empty();
+    }
+    for (StepPath branch : unjoined) {
+      if (step.isInside(branch)) {
+        return Optional.of(branch);
+      }
+    }
+    if (isTruncated() && step.compareTo(unjoined.get(MAX_UNJOINED_COUNT - 1)) > 0) {
+      return Optional.of(step.getPrefix(sharedDepth + 1));
+    }
+    for (int index = sharedDepth; index < step.depth(); index++) {
+      if (step.getStep(index) == StepPath.DETACHED_STEP) {
+        return Optional.of(step.getPrefix(index + 1));
+      }
+    }
+    return Optional.empty();
+  }
 }

@@ -1,8 +1,8 @@
 package io.raceproof.protocol.clock;
 
-import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.FormatException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -15,15 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class StepPath implements Comparable<StepPath> {
   public static final StepPath ROOT = new StepPath(new int[0]);
 
-  /** Names the branch of the work after a response. It follows all other steps, and no label joins it. */
-public static final int DETACHED_STEP = Integer.MAX_VALUE;
+  /**
+   * Names the branch of the work after a response. It follows all other steps, and no label joins
+   * it.
+   */
+  public static final int DETACHED_STEP = Integer.MAX_VALUE;
 
-private static final String DETACHED_NAME = "d";
+  private static final String DETACHED_NAME = "d";
 
-/** Bounds what a few bytes of input can allocate. */
-private static final int MAX_SHARED_DEPTH = 127;
+  /** Bounds what a few bytes of input can allocate. */
+  private static final int MAX_SHARED_DEPTH = 127;
 
-private final int[] steps;
+  private final int[] steps;
 
   private StepPath(int[] steps) {
     this.steps = steps;
@@ -37,37 +40,64 @@ private final int[] steps;
   public static StepPath valueOf(String text) {
     return text.isEmpty()
         ? ROOT
-        : new StepPath(Arrays.stream(text.split("\\.", -1)).mapToInt(step -> step.equals(DETACHED_NAME) ? DETACHED_STEP : Integer.parseInt(step)).toArray());
+        : new StepPath(
+            Arrays.stream(text.split("\\.", -1))
+                .mapToInt(
+                    step -> step.equals(DETACHED_NAME) ? DETACHED_STEP : Integer.parseInt(step))
+                .toArray());
   }
 
-  public static StepPath readFrom(ByteReader reader) { return ROOT.readSuffix(reader, 0); }
+  public static StepPath readFrom(ByteReader reader) {
+    return ROOT.readSuffix(reader, 0);
+  }
 
-/** Reads what {@link #writeRelativeTo} wrote. */
-static StepPath readRelativeTo(ByteReader reader, StepPath base) {
-int sharedDepth = reader.readByte();
-if (sharedDepth > Math.min(base.depth(), MAX_SHARED_DEPTH)) { throw new FormatException("shared prefix of " + sharedDepth + " steps is invalid for a path of depth " + base.depth()); }
-return base.readSuffix(reader, sharedDepth); }
+  /** Reads what {@link #writeRelativeTo} wrote. */
+  static StepPath readRelativeTo(ByteReader reader, StepPath base) {
+    int sharedDepth = reader.readByte();
+    if (sharedDepth > Math.min(base.depth(), MAX_SHARED_DEPTH)) {
+      throw new FormatException(
+          "shared prefix of "
+              + sharedDepth
+              + " steps is invalid for a path of depth "
+              + base.depth());
+    }
+    return base.readSuffix(reader, sharedDepth);
+  }
 
-private StepPath readSuffix(ByteReader reader, int sharedDepth) {
-int[] extended = Arrays.copyOf(steps, sharedDepth + reader.readCount());
-for (int index = sharedDepth; index < extended.length; index++) { int code = reader.readVarInt(); extended[index] = code == 0 ? DETACHED_STEP : code - 1; }
-return new StepPath(extended); }
+  private StepPath readSuffix(ByteReader reader, int sharedDepth) {
+    int[] extended = Arrays.copyOf(steps, sharedDepth + reader.readCount());
+    for (int index = sharedDepth; index < extended.length; index++) {
+      int code = reader.readVarInt();
+      extended[index] = code == 0 ? DETACHED_STEP : code - 1;
+    }
+    return new StepPath(extended);
+  }
 
-public void writeTo(ByteWriter writer) { writeSuffix(writer, 0); }
+  public void writeTo(ByteWriter writer) {
+    writeSuffix(writer, 0);
+  }
 
-/** Writes the length of the prefix shared with {@code base}, then the other steps. */
-void writeRelativeTo(ByteWriter writer, StepPath base) {
-int sharedDepth = Math.min(getSharedDepth(base), MAX_SHARED_DEPTH);
-writer.writeByte(sharedDepth); writeSuffix(writer, sharedDepth); }
+  /** Writes the length of the prefix shared with {@code base}, then the other steps. */
+  void writeRelativeTo(ByteWriter writer, StepPath base) {
+    int sharedDepth = Math.min(getSharedDepth(base), MAX_SHARED_DEPTH);
+    writer.writeByte(sharedDepth);
+    writeSuffix(writer, sharedDepth);
+  }
 
-private void writeSuffix(ByteWriter writer, int sharedDepth) {
-writer.writeVarLong(steps.length - sharedDepth);
-for (int index = sharedDepth; index < steps.length; index++) { writer.writeVarLong(steps[index] == DETACHED_STEP ? 0 : steps[index] + 1); } }
+  private void writeSuffix(ByteWriter writer, int sharedDepth) {
+    writer.writeVarLong(steps.length - sharedDepth);
+    for (int index = sharedDepth; index < steps.length; index++) {
+      writer.writeVarLong(steps[index] == DETACHED_STEP ? 0 : steps[index] + 1);
+    }
+  }
 
-/** Returns the length of the common prefix. */
-int getSharedDepth(StepPath other) { int mismatch = Arrays.mismatch(steps, other.steps); return mismatch < 0 ? steps.length : mismatch; }
+  /** Returns the length of the common prefix. */
+  int getSharedDepth(StepPath other) {
+    int mismatch = Arrays.mismatch(steps, other.steps);
+    return mismatch < 0 ? steps.length : mismatch;
+  }
 
-public int depth() {
+  public int depth() {
     return steps.length;
   }
 
@@ -109,6 +139,8 @@ public int depth() {
 
   @Override
   public String toString() {
-    return Arrays.stream(steps).mapToObj(step -> step == DETACHED_STEP ? DETACHED_NAME : Integer.toString(step)).collect(Collectors.joining("."));
+    return Arrays.stream(steps)
+        .mapToObj(step -> step == DETACHED_STEP ? DETACHED_NAME : Integer.toString(step))
+        .collect(Collectors.joining("."));
   }
 }

@@ -1,31 +1,34 @@
 package io.raceproof.protocol.clock;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import java.util.NavigableSet;
 
 /**
  * Issues the labels of one task. A label may omit order, and then says so, but never invents it.
  * Thread-safe, because a task's replies can arrive on other threads.
  */
 public final class TaskClock {
-  
 
   private final NavigableSet<StepPath> unjoined;
+
   /** The list that labels share until {@code unjoined} changes. */
   private @Nullable List<StepPath> unjoinedSnapshot;
-  /** Whether {@code unjoined} lacks branches from before the fork, so that it must stay full. */
-private final boolean truncated;
 
-private StepPath branch;
+  /** Whether {@code unjoined} lacks branches from before the fork, so that it must stay full. */
+  private final boolean truncated;
+
+  private StepPath branch;
   private boolean inexact;
   private int nextStep;
 
   private TaskClock(Label fork) {
     branch = fork.path();
     unjoined = new TreeSet<>(fork.unjoined());
-    inexact = fork.inexact(); truncated = fork.isTruncated();
+    inexact = fork.inexact();
+    truncated = fork.isTruncated();
   }
 
   /** Starts a trace's root task. Its first label, with step 0, belongs to the root entry. */
@@ -33,7 +36,9 @@ private StepPath branch;
     return new TaskClock(Label.of());
   }
 
-  /** Starts the task that {@code fork} forked. In a callee, its first label belongs to the entry. */
+  /**
+   * Starts the task that {@code fork} forked. In a callee, its first label belongs to the entry.
+   */
   public static TaskClock startBranch(Label fork) {
     return new TaskClock(fork);
   }
@@ -48,11 +53,16 @@ private StepPath branch;
     return label;
   }
 
-  /** Returns the next step's label without taking the step. It follows all that this task has done. */
+  /**
+   * Returns the next step's label without taking the step. It follows all that this task has done.
+   */
   public synchronized Label peekLabel() {
     boolean capped = unjoined.size() >= Label.MAX_UNJOINED_COUNT;
     if (unjoinedSnapshot == null) {
-      unjoinedSnapshot = capped ? unjoined.stream().limit(Label.MAX_UNJOINED_COUNT).toList() : List.copyOf(unjoined);
+      unjoinedSnapshot =
+          capped
+              ? unjoined.stream().limit(Label.MAX_UNJOINED_COUNT).toList()
+              : List.copyOf(unjoined);
     }
     return new Label(branch.appendStep(nextStep), unjoinedSnapshot, inexact || capped);
   }
@@ -81,7 +91,8 @@ private StepPath branch;
 
   /**
    * Returns the label for a response. The task's later steps move under {@link
-   * StepPath#DETACHED_STEP}, which unlike {@link #releaseLabel} adds nothing to the caller's labels.
+   * StepPath#DETACHED_STEP}, which unlike {@link #releaseLabel} adds nothing to the caller's
+   * labels.
    */
   public synchronized Label detachLabel() {
     Label released = peekLabel();
@@ -91,21 +102,33 @@ private StepPath branch;
   }
 
   /**
-   * Orders this task's later steps after the task of {@code joinedBranch}, which ended at {@code last}.
+   * Orders this task's later steps after the task of {@code joinedBranch}, which ended at {@code
+   * last}.
    *
-   * @return false if labels cannot express the whole join, so that the caller must record a join event
+   * @return false if labels cannot express the whole join, so that the caller must record a join
+   *     event
    */
   public synchronized boolean joinBranch(StepPath joinedBranch, Label last) {
-    if (last.precedes(peekLabel())) { return true; }
-List<StepPath> innerBranches = new ArrayList<>(last.unjoined());
-innerBranches.removeIf(open -> !open.isInside(joinedBranch));
-boolean overflowing = innerBranches.size() > 1 && unjoined.size() + innerBranches.size() > Label.MAX_UNJOINED_COUNT;
-if (truncated || last.isTruncated() || overflowing || !unjoined.remove(joinedBranch)) { inexact = true; return false; }
-unjoinedSnapshot = null;
-// The joined task may itself have joined an earlier sibling.
-boolean exact = !last.inexact() && unjoined.headSet(joinedBranch).stream().allMatch(open -> last.findUnjoinedBranch(open.appendStep(0)).isPresent());
-unjoined.addAll(innerBranches);
-inexact |= !exact;
+    if (last.precedes(peekLabel())) {
+      return true;
+    }
+    List<StepPath> innerBranches = new ArrayList<>(last.unjoined());
+    innerBranches.removeIf(open -> !open.isInside(joinedBranch));
+    boolean overflowing =
+        innerBranches.size() > 1
+            && unjoined.size() + innerBranches.size() > Label.MAX_UNJOINED_COUNT;
+    if (truncated || last.isTruncated() || overflowing || !unjoined.remove(joinedBranch)) {
+      inexact = true;
+      return false;
+    }
+    unjoinedSnapshot = null;
+    // The joined task may itself have joined an earlier sibling.
+    boolean exact =
+        !last.inexact()
+            && unjoined.headSet(joinedBranch).stream()
+                .allMatch(open -> last.findUnjoinedBranch(open.appendStep(0)).isPresent());
+    unjoined.addAll(innerBranches);
+    inexact |= !exact;
     return exact;
   }
 }

@@ -41,7 +41,10 @@ public final class KeyPattern {
       pattern.append(PLACEHOLDER);
     } else if (containsId(key, start, end)) {
       int idStart = skipLeadingWords(key, start, end);
-      pattern.append(key, start, idStart).append(PLACEHOLDER).append(key, skipTrailingWords(key, idStart, end), end);
+      pattern
+          .append(key, start, idStart)
+          .append(PLACEHOLDER)
+          .append(key, skipTrailingWords(key, idStart, end), end);
     } else {
       pattern.append(key, start, end);
     }

@@ -1,9 +1,10 @@
 package io.raceproof.protocol.clock;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HybridClockTest {
   private static final long START_MICROS = 1_800_000_000_000_000L;
@@ -27,7 +28,8 @@ class HybridClockTest {
     clock.readMicros();
     clock.applyProbe(START_MICROS - 400, START_MICROS - 200 + offsetMicros, START_MICROS);
     assertThat(clock.getUncertaintyMicros()).isLessThanOrEqualTo(400);
-    assertThat(Math.abs(clock.readMicros() - START_MICROS - offsetMicros)).isLessThanOrEqualTo(clock.getUncertaintyMicros() + 1L);
+    assertThat(Math.abs(clock.readMicros() - START_MICROS - offsetMicros))
+        .isLessThanOrEqualTo(clock.getUncertaintyMicros() + 1L);
   }
 
   @Test

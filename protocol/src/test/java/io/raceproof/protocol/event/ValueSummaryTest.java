@@ -1,5 +1,7 @@
 package io.raceproof.protocol.event;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
@@ -7,11 +9,13 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ValueSummaryTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       -17 | NUMBER | -17
       007 | OPAQUE | 0
       paid | OPAQUE | 0
@@ -21,7 +25,8 @@ class ValueSummaryTest {
       {"id":9,"state":"open"} | OPAQUE | 0
       state=open&balance=70 | DOCUMENT | 70
       """)
-  void extractsTheNumericFeature(String value, ValueSummary.Kind expectedKind, long expectedNumber) {
+  void extractsTheNumericFeature(
+      String value, ValueSummary.Kind expectedKind, long expectedNumber) {
     ValueSummary summary = ValueSummary.of(Bytes.ofUtf8(value));
     assertThat(summary.kind()).isEqualTo(expectedKind);
     assertThat(summary.number()).isEqualTo(expectedNumber);

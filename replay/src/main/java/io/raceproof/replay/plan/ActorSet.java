@@ -66,8 +66,7 @@ public sealed interface ActorSet {
       }
       boolean concurrent =
           label.path().compareTo(branch) > 0
-              && label.unjoined().stream()
-                  .anyMatch(open -> open.equals(branch) || branch.isInside(open));
+              && label.findUnjoinedBranch(branch.appendStep(0)).isPresent();
       return concurrent ? 1 : RunStep.SHARED_ACTOR;
     }
   }

@@ -63,12 +63,7 @@ public final class Planner {
             IntStream.range(0, earlier.path().depth())
                 .takeWhile(depth -> later.path().isInside(earlier.path().getPrefix(depth)))
                 .count();
-    int branchDepth =
-        later.unjoined().stream()
-            .filter(earlier.path()::isInside)
-            .mapToInt(StepPath::depth)
-            .max()
-            .orElse(0);
+    int branchDepth = later.findUnjoinedBranch(earlier.path()).map(StepPath::depth).orElse(0);
     return Optional.of(
         createPlan(
             new ActorSet.Branches(

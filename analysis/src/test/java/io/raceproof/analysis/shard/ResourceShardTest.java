@@ -1,0 +1,300 @@
+package io.raceproof.analysis.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.shard.AccessHistory.Request;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.PatternUsage;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResourceShardTest {
+  private static final long KEY = 100;
+
+  private final AccessHistory history = new AccessHistory(256 << 20);
+
+  @Test
+  void lostUpdateGivesOneWitness() {
+    Request first = history.startRequest(KEY, 0);
+    Request second = history.startRequest(KEY, 1);
+    first.addRead(2, 10);
+    second.addRead(3, 10);
+    first.addWrite(4, 9);
+    second.addWrite(5, 9);
+
+    assertThat(history.runShard())
+        .singleElement()
+        .satisfies(
+            witness -> {
+              assertThat(witness.anomaly()).isEqualTo(Anomaly.OVERWRITTEN_READ);
+              assertThat(witness.first()).isEqualTo(new EventId(first.traceId, StepPath.of(2)));
+              assertThat(witness.second()).isEqualTo(new EventId(second.traceId, StepPath.of(2)));
+              assertThat(witness.startMicros()).isEqualTo(AccessHistory.toMicros(2));
+              assertThat(witness.missingEvidence()).isEmpty();
+            });
+    assertThat(history.occurrenceCount).isEqualTo(1);
+    assertThat(history.shard.listPatternUsages())
+        .containsExactly(new PatternUsage(7, true, false, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "5, 0"})
+  void serialAccessesArePredictedOnlyIfTheRequestsOverlap(
+      long secondStartMillis, int expectedCount) {
+    Request first = history.startRequest(KEY, 0);
+    first.addRead(2, 10);
+    first.addWrite(3, 9);
+    Request second = history.startRequest(KEY, secondStartMillis);
+    second.addRead(6, 9);
+    second.addWrite(7, 8);
+
+    assertThat(history.runShard())
+        .hasSize(expectedCount)
+        .allMatch(witness -> witness.anomaly() == Anomaly.NONE);
+  }
+
+  @Test
+  void valuesRevealAnOverwrittenReadThatClockErrorHides() {
+    for (long millis : List.of(0L, 3000L)) {
+      Request request = history.startRequest(KEY, millis);
+      request.addRead(millis + 1, 5);
+      request.addWrite(millis + 2, 4);
+    }
+
+    assertThat(history.runShard())
+        .extracting(Witness::anomaly)
+        .containsExactly(Anomaly.OVERWRITTEN_READ);
+  }
+
+  @Test
+  void parallelBranchesConflictAndOrderedStepsDoNot() {
+    Request root = history.startRequest(KEY, 0);
+    root.addWrite(1, 10);
+    Request left = root.forkBranch();
+    Request right = root.forkBranch();
+    left.addRead(2, 10);
+    right.addRead(3, 10);
+    left.addWrite(4, 11);
+    right.addWrite(5, 12);
+
+    assertThat(history.runShard())
+        .extracting(
+            witness ->
+                witness.anomaly() + " " + witness.first().path() + " " + witness.second().path())
+        .containsExactly("OVERWRITTEN_READ 2.2 3.2");
+  }
+
+  @Test
+  void readStaysOpenWhileAHotKeyChanges() {
+    Request job = history.startRequest(KEY, 0);
+    job.addRead(1, 0);
+    for (int millis = 2; millis < 55_000; millis++) {
+      history.startRequest(KEY, millis).addIncrement(millis, millis - 2L, millis - 1L);
+    }
+    job.addWrite(55_001, 0);
+
+    history.runShard(50_000);
+    assertThat(history.shard.listHotKeys())
+        .singleElement()
+        .satisfies(key -> assertThat(key.accessesPerSecond()).isBetween(990L, 1010L));
+    assertThat(history.runShard())
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.OVERWRITTEN_READ
+                    && witness.second().traceId() == job.traceId
+                    && witness.missingEvidence().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9999, -1", "1, 1"})
+  void lastPairBeforeAThresholdHasItsOwnClass(long initialValue, long delta) {
+    long lastTraceId = 0;
+    for (int pair = 0; pair < 5000; pair++) {
+      lastTraceId = addSharedCheck(KEY, pair * 10L, initialValue + 2 * delta * pair, delta);
+    }
+    Request refused = history.startRequest(KEY, 50_010);
+    refused.addRead(50_011, initialValue + 10_000 * delta);
+
+    assertThat(history.runShard()).hasSizeLessThan(120);
+    assertThat(listWitnessesOfNewClasses(lastTraceId))
+        .anyMatch(witness -> witness.relatedTraceIds().contains(refused.traceId));
+  }
+
+  @Test
+  void limitIsLearnedAcrossKeys() {
+    for (int key = 1; key <= 20; key++) {
+      addSharedCheck(key, key * 100L, 498, 1);
+    }
+    long harmfulTraceId = addSharedCheck(KEY, 10_000, 499, 1);
+
+    history.runShard();
+    assertThat(listWitnessesOfNewClasses(harmfulTraceId)).hasSize(1);
+  }
+
+  @Test
+  void limitOfOneKeyIsLearnedFromItsRefusals() {
+    addSharedCheck(1, 0, 900, 1);
+    addSharedCheck(2, 100, 5, 1);
+    long harmfulTraceId = addSharedCheck(KEY, 10_000, 49, 1);
+    history.startRequest(KEY, 20_000).addRead(20_001, 51);
+
+    history.runShard();
+    assertThat(listWitnessesOfNewClasses(harmfulTraceId)).hasSize(1);
+  }
+
+  @Test
+  void writesOfDistinctFieldsConflictOnlyWithReadsOfTheWholeKey() {
+    List<Request> requests = Stream.generate(() -> history.startRequest(KEY, 0)).limit(3).toList();
+    for (Request request : requests) {
+      request.addRead(request.traceId, 0);
+      request.fieldHash = (int) request.traceId;
+      request.addWrite(10 + request.traceId, 1);
+    }
+
+    assertThat(history.runShard())
+        .isNotEmpty()
+        .allSatisfy(
+            witness -> {
+              assertThat(witness.signature())
+                  .isEqualTo(Signature.of(7, AccessHistory.READ_SITE, AccessHistory.WRITE_SITE));
+              assertThat(witness.anomaly()).isEqualTo(Anomaly.SHARED_CHECK);
+              assertThat(witness.relatedTraceIds())
+                  .containsExactly(6 - witness.first().traceId() - witness.second().traceId());
+            });
+  }
+
+  @Test
+  void valueThatMovesBackIsReportedWithoutOverlap() {
+    history.startRequest(KEY, 0).addWrite(1, 1);
+    history.startRequest(KEY, 10_000).addWrite(10_001, 3);
+    Request stale = history.startRequest(KEY, 20_000);
+    stale.addWrite(20_001, 2);
+
+    assertThat(history.runShard())
+        .singleElement()
+        .matches(
+            witness ->
+                witness.anomaly() == Anomaly.REVERSED_WRITES
+                    && witness.second().traceId() == stale.traceId);
+  }
+
+  @Test
+  void incrementsWithoutACheckCommute() {
+    history.startRequest(KEY, 0).addIncrement(5, 0, 1);
+    history.startRequest(KEY, 0).addIncrement(6, 1, 2);
+
+    assertThat(history.runShard()).isEmpty();
+    assertThat(history.shard.listPatternUsages())
+        .containsExactly(new PatternUsage(7, false, false, false));
+  }
+
+  @Test
+  void changeWithoutARecordedWriteIsMissingEvidence() {
+    addReadsOfTwoValues();
+    assertThat(listMissingEvidenceCauses()).containsExactly(MissingEvidence.Cause.UNRECORDED_WRITE);
+  }
+
+  @Test
+  void changeAfterAnUnansweredWriteIsIndeterminate() {
+    addReadsOfTwoValues();
+    history
+        .startRequest(KEY, 10)
+        .addAccess(3, AccessType.WRITE, 11, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    assertThat(listMissingEvidenceCauses())
+        .containsExactly(MissingEvidence.Cause.INDETERMINATE_WRITE);
+  }
+
+  @Test
+  void writeBehindTheWatermarkIsPairedAndExplainsAChange() {
+    addReadsOfTwoValues();
+    assertThat(history.runShard(8000)).isEmpty();
+    Request delayed = history.startRequest(KEY, 10);
+    delayed.addWrite(11, 50);
+
+    assertThat(listMissingEvidenceCauses()).isEmpty();
+    assertThat(history.witnesses)
+        .anyMatch(
+            witness ->
+                witness.first().traceId() == delayed.traceId
+                    && witness.anomaly() == Anomaly.OVERWRITTEN_READ);
+  }
+
+  @Test
+  void keysWithoutDigitsShareOneSignature() {
+    for (int key = 1; key <= 5000; key++) {
+      for (int millis = 1; millis <= 2; millis++) {
+        Request request = history.startRequest(key, key);
+        request.patternId = key;
+        request.addWrite((long) key + millis, millis);
+      }
+    }
+
+    assertThat(history.runShard())
+        .extracting(witness -> witness.signature().patternId())
+        .containsOnly(Signature.ANY_PATTERN);
+    assertThat(history.shard.listPatternUsages()).hasSize(1024);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "100, false"})
+  void onlyEvictionBeforeTheHorizonIsReported(long intervalMillis, boolean expectedEviction) {
+    AccessHistory small = new AccessHistory(1 << 20);
+    for (long key = 1; key <= 20_000; key++) {
+      small.startRequest(key, key * intervalMillis).addRead(key * intervalMillis, 1);
+      small.shard.addAccess(small.accesses.remove(0));
+      small.shard.advanceTo(AccessHistory.toMicros(key * intervalMillis));
+    }
+    assertThat(small.shard.getEvictedThroughMicros() != 0).isEqualTo(expectedEviction);
+  }
+
+  private void addReadsOfTwoValues() {
+    Request first = history.startRequest(KEY, 0);
+    Request second = history.startRequest(KEY, 0);
+    first.addRead(1, 10);
+    second.addRead(20, 50);
+    second.addWrite(30, 49);
+    first.addWrite(40, 9);
+  }
+
+  private List<MissingEvidence.Cause> listMissingEvidenceCauses() {
+    return history.runShard().stream()
+        .flatMap(witness -> witness.missingEvidence().stream())
+        .map(MissingEvidence::cause)
+        .toList();
+  }
+
+  /** Returns the trace id of the second writer. */
+  private long addSharedCheck(long keyHash, long millis, long value, long delta) {
+    Request first = history.startRequest(keyHash, millis);
+    Request second = history.startRequest(keyHash, millis);
+    first.addRead(millis + 1, value);
+    second.addRead(millis + 2, value);
+    first.addIncrement(millis + 3, value, value + delta);
+    second.addIncrement(millis + 4, value + delta, value + 2 * delta);
+    return second.traceId;
+  }
+
+  /** A class that no other pair has is replayed without backoff. */
+  private List<Witness> listWitnessesOfNewClasses(long secondTraceId) {
+    Set<Long> otherClassIds =
+        history.witnesses.stream()
+            .filter(witness -> witness.second().traceId() != secondTraceId)
+            .map(Witness::classId)
+            .collect(Collectors.toSet());
+    return history.witnesses.stream()
+        .filter(witness -> !otherClassIds.contains(witness.classId()))
+        .toList();
+  }
+}

@@ -1,0 +1,241 @@
+package io.raceproof.emitter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.wire.Frame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EmitterSessionTest {
+  private static final int BUFFER_BYTES = 600_000;
+
+  private final List<Batch> storedBatches = new ArrayList<>();
+  private final List<String> connectedAddresses = new ArrayList<>();
+  private final Deque<Frame> replies = new ArrayDeque<>();
+  private long nowMicros = 1_800_000_000_000_000L;
+  private long collectorOffsetMicros;
+  private Behavior behavior = Behavior.ACKNOWLEDGE;
+  private final HybridClock clock = new HybridClock(() -> nowMicros);
+  private final EmitterSession session =
+      new EmitterSession(
+          new EmitterSettings(SampleEvents.ORIGIN, List.of("a:1", "b:1"), null, BUFFER_BYTES),
+          "",
+          clock,
+          new SimulatedCollectors());
+
+  private enum Behavior {
+    ACKNOWLEDGE,
+    REFUSE,
+    IGNORE
+  }
+
+  @AfterEach
+  void assertBalancedLedgers() {
+    assertThat(listHeaders())
+        .extracting(BatchHeader::ledger)
+        .isNotEmpty()
+        .allMatch(
+            ledger ->
+                ledger.buffered() >= 0
+                    && ledger.emitted()
+                        == ledger.acknowledged()
+                            + ledger.buffered()
+                            + ledger.sampledOut()
+                            + ledger.dropped());
+    assertThat(storedBatches.stream().mapToLong(batch -> batch.decodeEvents().size()).sum())
+        .isEqualTo(session.getLedger().acknowledged());
+  }
+
+  @Test
+  void idleEmitterSealsEvery250Milliseconds() {
+    advanceMillis(1100);
+    assertThat(listHeaders())
+        .extracting(header -> header.id().sequence())
+        .containsExactly(0L, 1L, 2L, 3L, 4L);
+    assertThat(getLastSeal().throughMicros()).isEqualTo(nowMicros);
+  }
+
+  @Test
+  void sealListsACommandUntilItEnds() {
+    EventBuffer.PendingCommand command = session.getBuffer().beginCommand(42);
+    advanceMillis(500);
+    assertThat(getLastSeal().inFlight())
+        .extracting(Seal.InFlightAccess::keyHash)
+        .containsExactly(42L);
+    command.end();
+    advanceMillis(500);
+    assertThat(getLastSeal().inFlight()).isEmpty();
+  }
+
+  @Test
+  void failsOverAfterTwoSecondsWithoutAnAcknowledgement() {
+    advanceMillis(500);
+    behavior = Behavior.IGNORE;
+    emitWrite("stock:1", 10);
+    advanceMillis(2000);
+    assertThat(connectedAddresses).hasSize(1);
+    behavior = Behavior.ACKNOWLEDGE;
+    advanceMillis(400);
+    assertThat(connectedAddresses).containsExactlyInAnyOrder("a:1", "b:1");
+    assertThat(session.getLedger()).isEqualTo(new EmitterLedger(1, 1, 0, 0, 0, 0));
+  }
+
+  @Test
+  void refusedBatchIsRetriedAfterTheStatedDelay() {
+    behavior = Behavior.REFUSE;
+    emitWrite("stock:1", 10);
+    advanceMillis(200);
+    behavior = Behavior.ACKNOWLEDGE;
+    advanceMillis(800);
+    assertThat(storedBatches).isEmpty();
+    advanceMillis(200);
+    assertThat(session.getLedger()).isEqualTo(new EmitterLedger(1, 1, 0, 0, 0, 1));
+  }
+
+  @Test
+  void outageDropsOpenlyAndCurrentBatchesGoFirst() {
+    advanceMillis(500);
+    storedBatches.clear();
+    behavior = Behavior.IGNORE;
+    advanceMillis(30_000);
+    for (int count = 0; count < 100; count++) {
+      emitWrite("stock:" + count, 20_000);
+      advanceMillis(50);
+    }
+    behavior = Behavior.ACKNOWLEDGE;
+    advanceMillis(5000);
+
+    EmitterLedger ledger = session.getLedger();
+    assertThat(ledger.acknowledged()).isBetween(1L, BUFFER_BYTES / 20_000L);
+    assertThat(ledger.dropped()).isEqualTo(100 - ledger.acknowledged());
+    assertThat(listGaps())
+        .isNotEmpty()
+        .allMatch(
+            gap ->
+                gap.cause() == Gap.Cause.BUFFER_FULL
+                    && gap.patternIds().equals(Set.of(KeyPattern.hashPattern("stock:1"))));
+    List<Long> sequences = listHeaders().stream().map(header -> header.id().sequence()).toList();
+    assertThat(sequences.get(0)).isGreaterThan(Collections.min(sequences));
+    assertThat(sequences)
+        .doesNotHaveDuplicates()
+        .hasSize((int) (Collections.max(sequences) - Collections.min(sequences) + 1));
+  }
+
+  @Test
+  void samplingKeepsWholeSlicesAndRecordsTheOthersAsGaps() {
+    advanceMillis(500);
+    Frame.Sampling sampling = new Frame.Sampling(Long.MAX_VALUE, 10_000_000, 2);
+    session.handleFrame(sampling, nowMicros);
+    for (int count = 0; count < 40; count++) {
+      emitWrite("stock:1", 10);
+      advanceMillis(1000);
+    }
+    assertThat(session.getLedger()).isEqualTo(new EmitterLedger(40, 20, 0, 20, 0, 0));
+    assertThat(listGaps())
+        .hasSize(20)
+        .noneMatch(gap -> sampling.keeps(gap.startMicros()) || sampling.keeps(gap.endMicros()));
+  }
+
+  @Test
+  void eventsStampedByAWrongClockBecomeAGapInClusterTime() {
+    collectorOffsetMicros = -3_600_000_000L;
+    emitWrite("stock:1", 10);
+    advanceMillis(500);
+    assertThat(listGaps())
+        .singleElement()
+        .matches(
+            gap ->
+                gap.cause() == Gap.Cause.CLOCK_CORRECTED
+                    && gap.eventCount() == 1
+                    && gap.endMicros() <= nowMicros + collectorOffsetMicros);
+  }
+
+  @Test
+  void shutdownSendsTheLastSeal() {
+    emitWrite("stock:1", 10);
+    emitWrite("stock:1", EventBuffer.MAX_EVENT_BYTES);
+    session.beginShutdown();
+    advanceMillis(1000);
+    assertThat(session.isFinished()).isTrue();
+    assertThat(getLastSeal().last()).isTrue();
+    assertThat(listGaps()).extracting(Gap::cause).containsExactly(Gap.Cause.OVERSIZED_EVENT);
+    assertThat(session.getLedger()).isEqualTo(new EmitterLedger(2, 1, 0, 0, 1, 0));
+  }
+
+  private void emitWrite(String key, int byteCount) {
+    session.getBuffer().emitEvent(SampleEvents.createWrite(key, clock.readMicros(), byteCount));
+  }
+
+  private void advanceMillis(long millis) {
+    for (long endMicros = nowMicros + millis * 1000; nowMicros < endMicros; ) {
+      nowMicros += EmitterSession.TICK_MICROS;
+      session.runTick();
+      while (!replies.isEmpty()) {
+        session.handleFrame(replies.remove(), nowMicros);
+      }
+    }
+  }
+
+  private List<BatchHeader> listHeaders() {
+    return storedBatches.stream().map(Batch::header).toList();
+  }
+
+  private List<Gap> listGaps() {
+    return listHeaders().stream().flatMap(header -> header.gaps().stream()).toList();
+  }
+
+  private Seal getLastSeal() {
+    return storedBatches.get(storedBatches.size() - 1).header().seal();
+  }
+
+  private final class SimulatedCollectors implements Transport {
+    @Override
+    public void openConnection(String address) {
+      connectedAddresses.add(address);
+    }
+
+    @Override
+    public void sendFrame(Frame frame) {
+      if (behavior == Behavior.IGNORE) {
+        return;
+      }
+      if (frame instanceof Frame.ClockProbe probe) {
+        replies.add(
+            new Frame.ClockReply(probe.sentLocalMicros(), nowMicros + collectorOffsetMicros));
+      } else if (frame instanceof Frame.BatchData data) {
+        Batch batch = Batch.decode(data.batch());
+        if (behavior == Behavior.REFUSE) {
+          replies.add(new Frame.Refused(batch.header().id().sequence(), 1000, "overloaded"));
+        } else {
+          storedBatches.add(batch);
+          replies.add(new Frame.Ack(batch.header().id().sequence()));
+        }
+      } else {
+        replies.add(new Frame.Welcome(List.of()));
+      }
+    }
+
+    @Override
+    public void closeConnection() {
+      replies.clear();
+    }
+
+    @Override
+    public int getProbePort() {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.raceproof.emitter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.wire.Frame;
+import io.raceproof.protocol.wire.FrameCodec;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class EmitterTest {
+  @Test
+  @Timeout(60)
+  void deliversOverASocketAndListensForProbesUntilClosed() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    Frame.Hello hello = null;
+    try (ServerSocket server = new ServerSocket(0, 8, loopback);
+        Emitter emitter =
+            Emitter.start(
+                new EmitterSettings(
+                    SampleEvents.ORIGIN,
+                    List.of(loopback.getHostAddress() + ":" + server.getLocalPort())));
+        Socket connection = server.accept()) {
+      HybridClock clock = emitter.getBuffer().getClock();
+      Event event = SampleEvents.createWrite("stock:1", clock.readMicros(), 100);
+      emitter.getBuffer().emitEvent(event);
+      DataInputStream input = new DataInputStream(connection.getInputStream());
+      List<Event> received = new ArrayList<>();
+      while (received.isEmpty()) {
+        Frame frame =
+            FrameCodec.decodeBody(new ByteReader(Bytes.wrap(input.readNBytes(input.readInt()))));
+        Frame reply = new Frame.Welcome(List.of());
+        if (frame instanceof Frame.ClockProbe probe) {
+          reply = new Frame.ClockReply(probe.sentLocalMicros(), clock.readLocalMicros());
+        } else if (frame instanceof Frame.BatchData data) {
+          Batch batch = Batch.decode(data.batch());
+          received.addAll(batch.decodeEvents());
+          reply = new Frame.Ack(batch.header().id().sequence());
+        } else {
+          hello = (Frame.Hello) frame;
+        }
+        ByteBuffer encoded = FrameCodec.encodeFrame(reply);
+        connection.getOutputStream().write(encoded.array(), encoded.arrayOffset(), encoded.limit());
+      }
+
+      assertThat(received).containsExactly(event);
+      await().atMost(Duration.ofSeconds(30)).until(() -> emitter.getLedger().acknowledged() == 1);
+      new Socket(loopback, hello.probePort()).close();
+    }
+    int probePort = hello.probePort();
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> new Socket(loopback, probePort).close())
+                    .isInstanceOf(ConnectException.class));
+  }
+}
