@@ -56,6 +56,9 @@ reproduced with marked placeholders, and a reply that contains one is never inci
 The proxy replaces each command with exactly one command, so it never parses a reply, and RESP3, pipelines and transactions
 need no code. The same mechanism accepts any `AUTH`, resolves `EVALSHA` and keeps recorded stream ids.
 
+An expiry becomes a schedule step only where a command saw the key absent. The first version also accepted elapsed time
+alone, which would have reported a lock that a watchdog in another trace renews.
+
 ## Checks
 
 `SeedingPropertyTest` puts a real server in a random state, records up to 8 random commands on two keys, derives a seed,

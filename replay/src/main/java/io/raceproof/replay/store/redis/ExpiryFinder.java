@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the times to live that elapsed before a recorded command accessed their key again. */
+/**
+ * Finds the keys that a command saw absent after their time to live. Elapsed time alone shows
+ * nothing, because a watchdog outside the traces may have renewed the lease.
+ */
 final class ExpiryFinder {
   private final Map<Resource, Lease> leases = new HashMap<>();
   private final List<Expiry> expiries = new ArrayList<>();
@@ -33,7 +36,7 @@ final class ExpiryFinder {
     Resource key = command.getResource(effect.key());
     Event event = command.event();
     Lease lease = leases.get(key);
-    if (lease != null && lease.hasElapsed(event, showsAbsence(effect))) {
+    if (lease != null && showsAbsence(effect) && lease.mayHaveElapsed(event)) {
       long atMicros = Math.min(lease.latestMicros, event.position().startMicros());
       expiries.add(new Expiry(key, lease.setBy, atMicros, event.getId()));
       leases.remove(key);
@@ -78,12 +81,9 @@ final class ExpiryFinder {
           (ttl.absolute() ? 0 : event.position().endMicros()) + micros + uncertainty);
     }
 
-    /** An expiry is shown if it was possible and the key is gone, or if it was certain. */
-    boolean hasElapsed(Event observer, boolean keyAbsent) {
-      int uncertainty = observer.task().clockUncertaintyMicros();
-      return keyAbsent
-          ? earliestMicros <= observer.position().endMicros() + uncertainty
-          : latestMicros < observer.position().startMicros() - uncertainty;
+    boolean mayHaveElapsed(Event observer) {
+      return earliestMicros
+          <= observer.position().endMicros() + observer.task().clockUncertaintyMicros();
     }
   }
 }

@@ -120,6 +120,14 @@ class RedisStoreTest {
   }
 
   @Test
+  void findsNoExpiryOfALeaseThatIsStillHeld() throws IOException {
+    client.recordCommand("SET lock a NX PX 50");
+    client.advanceClock(Duration.ofSeconds(1));
+    client.recordCommand("SET lock b NX PX 50");
+    assertThat(StoreSet.findExpiries(client.takeTraces())).isEmpty();
+  }
+
+  @Test
   void seedsASpinLockAsFreeAndKnowsItsScriptedRelease() throws IOException {
     RedisRequest unlock = RedisRequest.of(RedisCommand.of("EVAL", UNLOCK, 1, "lock", "a"));
     client.sendCommand("SET lock other");
