@@ -132,6 +132,11 @@
                 </filter>
               </filters>
               <relocations>
+                <!-- The bootstrap loader cannot see java.sql, but the JDBC hook's package can. -->
+                <relocation>
+                  <pattern>io.raceproof.protocol.sql.JdbcValues</pattern>
+                  <shadedPattern>io.raceproof.agent.hook.jdbc.JdbcValues</shadedPattern>
+                </relocation>
                 <relocation>
                   <pattern>org.objectweb.asm</pattern>
                   <shadedPattern>io.raceproof.shaded.asm</shadedPattern>

@@ -4,6 +4,7 @@ import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,6 +44,9 @@ public interface Backend extends UnwatchedCounter {
   default CompletableFuture<Void> gatePoll(Event pending) {
     return CompletableFuture.allOf();
   }
+
+  /** Blocks until the private server that {@code pending} addresses is ready for it. */
+  default void prepareStore(Operation pending) {}
 
   /** Announces a call before it is sent, without blocking. The request may lack its body. */
   default void announceCall(Event pending) {}

@@ -9,6 +9,12 @@ public final class Hooks {
 
   public static final List<Hook> ALL =
       List.of(
+          Hook.forLibrary(
+              "jdbc",
+              ROOT + "jdbc",
+              "org.postgresql.Driver",
+              "org.mariadb.jdbc.Driver",
+              "com.mysql.cj.jdbc.NonRegisteringDriver"),
           Hook.forBootstrap(
               "jdk-concurrent",
               ROOT + "concurrent",

@@ -68,6 +68,11 @@ public final class Redactor {
     return redacted == original ? text : new String(redacted, StandardCharsets.UTF_8);
   }
 
+  /** Whether every value of the field or column {@code name} is redacted. */
+  public boolean isRedactedField(String name) {
+    return tokenizer != null && fields.containsName(name);
+  }
+
   /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */
   public byte[] redactField(String name, byte[] value) {
     if (tokenizer == null || !fields.containsName(name)) {

@@ -7,6 +7,7 @@ import io.raceproof.agent.weave.Hook;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.GateConnection;
@@ -95,6 +96,11 @@ public final class ReplayBackend implements Backend {
   @Override
   public void countUnwatched(String library, String description) {
     // Production's agents report the gaps in coverage.
+  }
+
+  @Override
+  public void prepareStore(Operation pending) {
+    host.awaitReply(new AgentMessage.StoreQuery(pending));
   }
 
   @Override

@@ -28,4 +28,8 @@ public record Event(
   public Event withOperation(Operation replacement) {
     return new Event(kind, origin, site, position, task, replacement, accesses, messages);
   }
+
+  public Event withAccesses(List<Access> replacement) {
+    return new Event(kind, origin, site, position, task, operation, replacement, messages);
+  }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.event;
 
 import io.raceproof.protocol.codec.Hashing;
+import java.util.regex.Pattern;
 
 /**
  * Generalizes a key or URL path by replacing its ids with {@code {}}. A pure function of the text,
@@ -14,6 +15,11 @@ public final class KeyPattern {
   private static final int MIN_HEX_ID_LENGTH = 8;
   private static final int MIN_WORD_LENGTH = 3;
 
+  /** In the key of a SQL row or predicate, such as {@code users:name=ann}, every value is an id. */
+  private static final Pattern SQL_KEY_PREFIX = Pattern.compile("[\\w.]+:\\w+=");
+
+  private static final Pattern SQL_VALUE = Pattern.compile("=.*?(?=,\\w+=|\\z)", Pattern.DOTALL);
+
   private KeyPattern() {}
 
   public static long hashPattern(String key) {
@@ -21,6 +27,9 @@ public final class KeyPattern {
   }
 
   public static String inferPattern(String key) {
+    if (key.indexOf('=') > 0 && SQL_KEY_PREFIX.matcher(key).lookingAt()) {
+      return SQL_VALUE.matcher(key).replaceAll("=" + PLACEHOLDER);
+    }
     StringBuilder pattern = new StringBuilder(key.length());
     int start = 0;
     for (int index = 0; index < key.length(); index++) {

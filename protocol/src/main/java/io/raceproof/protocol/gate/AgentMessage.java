@@ -2,6 +2,7 @@ package io.raceproof.protocol.gate;
 
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
 
 /** A message from an agent in replay mode to its sandbox's host. */
 public sealed interface AgentMessage {
@@ -16,6 +17,9 @@ public sealed interface AgentMessage {
 
   /** Asks where to connect instead of an IP address and port. The reply is a loopback port. */
   record RouteQuery(String address, int port) implements AgentMessage {}
+
+  /** Asks to prepare and route the private server for a pending operation. The reply is empty. */
+  record StoreQuery(Operation pending) implements AgentMessage {}
 
   /** Asks for a task's {@link TaskValues}. The reply is empty for a task outside the run. */
   record ValuesQuery(long traceId, StepPath taskPath) implements AgentMessage {}

@@ -3,7 +3,11 @@ package io.raceproof.protocol.gate;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.EventCodec;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 
 /**
  * Encodes an {@link AgentMessage} as a type byte and its components in order. The format has no
@@ -15,6 +19,7 @@ final class AgentMessageCodec {
     LISTENING,
     NAME_QUERY,
     ROUTE_QUERY,
+    STORE_QUERY,
     VALUES_QUERY,
     CALL_STARTED,
     GATE_REACHED,
@@ -42,6 +47,12 @@ final class AgentMessageCodec {
       writer.writeEnum(Type.ROUTE_QUERY);
       writer.writeString(query.address());
       writer.writeVarLong(query.port());
+    } else if (message instanceof AgentMessage.StoreQuery query) {
+      writer.writeEnum(Type.STORE_QUERY);
+      writer.writeEnum(query.pending().protocol());
+      writer.writeString(query.pending().target());
+      writer.writeBytes(query.pending().request());
+      writer.writeBytes(query.pending().seedHints());
     } else if (message instanceof AgentMessage.ValuesQuery query) {
       writer.writeEnum(Type.VALUES_QUERY);
       writer.writeLong(query.traceId());
@@ -77,6 +88,15 @@ final class AgentMessageCodec {
       case LISTENING -> new AgentMessage.Listening(reader.readVarInt(), reader.readVarInt());
       case NAME_QUERY -> new AgentMessage.NameQuery(reader.readString());
       case ROUTE_QUERY -> new AgentMessage.RouteQuery(reader.readString(), reader.readVarInt());
+      case STORE_QUERY ->
+          new AgentMessage.StoreQuery(
+              new Operation(
+                  reader.readEnum(Protocol.values()),
+                  reader.readString(),
+                  reader.readBytes(),
+                  Bytes.EMPTY,
+                  Completion.PENDING,
+                  reader.readBytes()));
       case VALUES_QUERY ->
           new AgentMessage.ValuesQuery(reader.readLong(), StepPath.readFrom(reader));
       case CALL_STARTED -> new AgentMessage.CallStarted(EventCodec.readEvent(reader));

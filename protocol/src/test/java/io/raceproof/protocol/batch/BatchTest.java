@@ -122,7 +122,7 @@ class BatchTest {
   @Test
   void filterHasNoFalseNegativeAndFewFalsePositives() {
     Set<Long> ids = new SplittableRandom(1).longs(1000).boxed().collect(Collectors.toSet());
-    LookupFilter filter = LookupFilter.of(ids);
+    LookupFilter filter = LookupFilter.of(ids.stream().mapToLong(Long::longValue).toArray());
     assertThat(ids).allMatch(filter::mayContain);
     assertThat(new SplittableRandom(2).longs(1_000_000).filter(filter::mayContain).count())
         .isLessThan(100);

@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.store.GeneratedKeys;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -112,6 +113,10 @@ final class ValueMask {
       if (Math.abs(epochSeconds - clockSeconds) <= MAX_CLOCK_DISTANCE_SECONDS) {
         return maskTime(epochSeconds);
       }
+    }
+    String withoutKeys = GeneratedKeys.maskText(token);
+    if (!withoutKeys.equals(token) && !inputs.isPreexisting(token)) {
+      return withoutKeys;
     }
     if (match.group("number") != null
         && allocatedIds.contains(match.group("number").replaceFirst("^0+", ""))) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.router;
 
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.StoreAddress;
 import io.raceproof.replay.store.StoreDrivers;
@@ -43,6 +44,11 @@ public final class Router {
     address.hostNames().forEach(name -> names.addName(name, address.host()));
     loopbackPorts.put(
         InetSocketAddress.createUnresolved(address.host(), address.port()), route.privatePort());
+  }
+
+  /** Routes the address of {@code pending} to a private server that is ready for it. */
+  public void prepareStore(Operation pending) throws IOException {
+    addRoute(stores.prepareStore(pending));
   }
 
   public InetAddress resolveName(String hostName) throws UnknownHostException {

@@ -68,6 +68,14 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       connection.writeReply(
           request.id(),
           GateConnection.encodeNumber(router.routeConnection(query.address(), query.port())));
+    } else if (message instanceof AgentMessage.StoreQuery query) {
+      try {
+        router.prepareStore(query.pending());
+      } catch (IOException | SandboxException e) {
+        // The service's connection then fails, and its output names the address.
+        SandboxLog.printLine("host", e);
+      }
+      connection.writeReply(request.id(), Bytes.EMPTY);
     } else if (message instanceof AgentMessage.ValuesQuery query) {
       connection.writeReply(
           request.id(),

@@ -2,6 +2,7 @@ package io.raceproof.replay.sandbox;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -14,8 +15,15 @@ public final class CatalogPaths {
 
   /** Resolves each token of the command and environment against the working directory. */
   public static List<Path> listPaths(ServiceEntry entry) {
-    return resolveTokens(
-        entry, Stream.concat(entry.command().stream(), entry.env().values().stream()));
+    List<Path> paths =
+        new ArrayList<>(
+            resolveTokens(
+                entry, Stream.concat(entry.command().stream(), entry.env().values().stream())));
+    entry
+        .databases()
+        .values()
+        .forEach(script -> paths.add(Path.of(entry.workingDirectory()).resolve(script)));
+    return paths;
   }
 
   static List<Path> listCommandPaths(ServiceEntry entry) {

@@ -98,6 +98,17 @@ final class RunLog {
     return step;
   }
 
+  /** Replaces the event of each completed step with the one at its index in {@code events}. */
+  void replaceEvents(List<Event> events) {
+    for (int index = 0; index < events.size(); index++) {
+      RunStep step = completedSteps.get(index);
+      RunStep replacement =
+          new RunStep(step.actorIndex(), step.stepKey(), events.get(index), step.execution());
+      completedSteps.set(index, replacement);
+      releasedSteps.replace(step.event().getId(), replacement);
+    }
+  }
+
   boolean hasPerformed(String stepKey) {
     return performedKeys.contains(stepKey);
   }

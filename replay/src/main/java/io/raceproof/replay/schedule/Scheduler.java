@@ -46,6 +46,10 @@ public final class Scheduler {
                   context.stores().snapshotState()));
         }
       }
+      log.replaceEvents(
+          context
+              .seed()
+              .resolveAccesses(log.getCompletedSteps().stream().map(RunStep::event).toList()));
       List<RunStep> steps = List.copyOf(log.getCompletedSteps());
       Verdict.Inconclusive doubt =
           context.seed().findUnknownReads(steps.stream().map(RunStep::event).toList()).stream()

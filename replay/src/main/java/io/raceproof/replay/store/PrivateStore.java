@@ -19,6 +19,12 @@ public interface PrivateStore extends Closeable {
   int getPort();
 
   /**
+   * Creates what {@code operation} needs before a service connects, such as its database. Any
+   * thread may call it.
+   */
+  default void prepareOperation(Operation operation) throws IOException {}
+
+  /**
    * Derives the state that preceded the replayed commands.
    *
    * @param events the recorded commands and deliveries, in recorded order

@@ -15,4 +15,12 @@ public interface Seed {
    * @param runEvents the events of one run from this seed, in order of completion
    */
   List<UnknownRead> findUnknownReads(List<Event> runEvents);
+
+  /**
+   * Returns the events of the run that has just ended, with accesses that name the keys of the
+   * stores' snapshots. Call it while the stores hold the run's final state.
+   */
+  default List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
+    return runEvents;
+  }
 }

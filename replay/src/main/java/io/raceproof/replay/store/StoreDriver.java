@@ -26,4 +26,11 @@ public interface StoreDriver {
   default List<Expiry> findExpiries(List<Event> commands) {
     return List.of();
   }
+
+  /**
+   * Returns the ids that the store or a sequence gave to the records that {@code event} created.
+   */
+  default List<String> listAllocatedIds(Event event) {
+    return List.of();
+  }
 }

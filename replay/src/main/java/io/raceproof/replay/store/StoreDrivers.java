@@ -2,12 +2,13 @@ package io.raceproof.replay.store;
 
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.redis.RedisDriver;
+import io.raceproof.replay.store.sql.SqlDriver;
 import java.util.List;
 import java.util.Optional;
 
 /** The supported kinds of store. */
 public final class StoreDrivers {
-  private static final List<StoreDriver> DRIVERS = List.of(new RedisDriver());
+  private static final List<StoreDriver> DRIVERS = List.of(new RedisDriver(), new SqlDriver());
 
   private StoreDrivers() {}
 

@@ -57,9 +57,15 @@ public final class StoreSet implements Closeable {
   public List<StoreRoute> startStores(List<Trace> traces) throws IOException {
     Set<StoreRoute> routes = new LinkedHashSet<>();
     for (Event event : listStoreEvents(traces)) {
-      routes.add(startStore(getAddress(event.operation())));
+      routes.add(prepareStore(event.operation()));
     }
     return List.copyOf(routes);
+  }
+
+  /** Starts the server that {@code operation} addresses, and makes it ready for that operation. */
+  public StoreRoute prepareStore(Operation operation) throws IOException {
+    getStore(operation).prepareOperation(operation);
+    return startStore(getAddress(operation));
   }
 
   /** Starts the server for {@code address} unless it is running. */
@@ -191,6 +197,15 @@ public final class StoreSet implements Closeable {
         throw new UncheckedIOException(e);
       }
       return reads;
+    }
+
+    @Override
+    public List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
+      List<Event> resolved = runEvents;
+      for (Seed seed : deriveSeeds().values()) {
+        resolved = seed.resolveAccesses(resolved);
+      }
+      return resolved;
     }
 
     private Map<ServerKey, Seed> deriveSeeds() throws IOException {

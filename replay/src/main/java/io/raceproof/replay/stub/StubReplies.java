@@ -11,6 +11,7 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.oracle.CallArguments;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.store.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -82,12 +83,17 @@ public final class StubReplies {
         .map(example -> new Reply(example, true));
   }
 
-  /** Returns the results of the increments among {@code events}. */
+  /** Returns the results of the increments among {@code events}, and their generated keys. */
   public static Set<String> findAllocatedIds(Stream<Event> events) {
     return events
-        .flatMap(event -> event.accesses().stream())
-        .filter(Access::isUnitIncrement)
-        .map(access -> Long.toString(access.after().number()))
+        .flatMap(
+            event ->
+                Stream.concat(
+                    event.accesses().stream()
+                        .filter(Access::isUnitIncrement)
+                        .map(access -> Long.toString(access.after().number())),
+                    StoreDrivers.findDriver(event.operation().protocol()).stream()
+                        .flatMap(driver -> driver.listAllocatedIds(event).stream())))
         .collect(Collectors.toSet());
   }
 

@@ -76,7 +76,8 @@ final class ConfigurationParser {
             "working_directory",
             "owner",
             "startup_timeout",
-            "credentials");
+            "credentials",
+            "databases");
     Path workingDirectory =
         value
             .file()
@@ -94,7 +95,8 @@ final class ConfigurationParser {
             .map(ConfigurationParser::parseDuration)
             .orElse(DEFAULT_STARTUP_TIMEOUT),
         fields.parseMap(
-            "credentials", header -> header.toLowerCase(Locale.ROOT), YamlValue::asText));
+            "credentials", header -> header.toLowerCase(Locale.ROOT), YamlValue::asText),
+        fields.parseMap("databases", UnaryOperator.identity(), YamlValue::asText));
   }
 
   private static List<String> parseCommand(YamlValue value) {

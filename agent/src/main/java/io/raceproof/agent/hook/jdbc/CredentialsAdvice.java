@@ -1,0 +1,36 @@
+package io.raceproof.agent.hook.jdbc;
+
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.CONNECT;
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.MARIADB;
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.MYSQL;
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.POSTGRESQL;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice;
+import io.raceproof.protocol.sql.SqlSession;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** In replay mode, logs in as the private server's user, so that the catalog needs no password. */
+final class CredentialsAdvice {
+  private CredentialsAdvice() {}
+
+  @Advice.Before(
+      type = {POSTGRESQL, MARIADB, MYSQL},
+      method = CONNECT,
+      replaceArgument = 1)
+  static @Nullable Properties replaceCredentials(
+      @Advice.Argument(1) @Nullable Properties original) {
+    if (!AgentRuntime.getBackend().isReplay()) {
+      return original;
+    }
+    Properties properties = new Properties();
+    if (original != null) {
+      original.stringPropertyNames().stream()
+          .filter(JdbcUrl::appliesInSandbox)
+          .forEach(name -> properties.setProperty(name, original.getProperty(name)));
+    }
+    properties.setProperty("user", SqlSession.SANDBOX_USER);
+    return properties;
+  }
+}

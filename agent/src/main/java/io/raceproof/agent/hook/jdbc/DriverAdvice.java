@@ -1,0 +1,69 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.sql.SqlSession;
+import java.net.UnknownHostException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wraps each connection that a supported driver opens. In replay mode, it first has the sandbox
+ * prepare the database.
+ */
+final class DriverAdvice {
+  static final String POSTGRESQL = "org.postgresql.Driver";
+  static final String MARIADB = "org.mariadb.jdbc.Driver";
+  static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver";
+  static final String CONNECT =
+      "connect(Ljava/lang/String;Ljava/util/Properties;)Ljava/sql/Connection;";
+
+  private DriverAdvice() {}
+
+  @Advice.Before(
+      type = {POSTGRESQL, MARIADB, MYSQL},
+      method = CONNECT,
+      replaceArgument = 0)
+  static String redirectUrl(@Advice.Argument(0) String text) throws UnknownHostException {
+    JdbcUrl url = JdbcUrl.parseUrl(text);
+    if (url == null || !AgentRuntime.getBackend().isReplay()) {
+      return text;
+    }
+    SqlSession session =
+        new SqlSession(new SqlSession.Server(url.host(), url.product(), "", List.of()), 0, false);
+    AgentRuntime.getBackend()
+        .prepareStore(
+            new Operation(
+                Protocol.SQL,
+                url.resolveIdentity().toString(),
+                Bytes.EMPTY,
+                Bytes.EMPTY,
+                Completion.PENDING,
+                session.toBytes()));
+    return url.toSandboxUrl();
+  }
+
+  @Advice.After(
+      type = {POSTGRESQL, MARIADB, MYSQL},
+      method = CONNECT)
+  static @Nullable Connection wrapConnection(
+      @Advice.Argument(0) String text, @Advice.Return @Nullable Connection connection)
+      throws SQLException, UnknownHostException {
+    if (connection == null) {
+      return null;
+    }
+    JdbcUrl url = JdbcUrl.parseUrl(text);
+    if (url == null) {
+      SqlCommand.countUnwatched("connection with an unsupported URL form");
+      return connection;
+    }
+    return (Connection)
+        new ConnectionHandler(connection, new Session(connection, url)).createProxy();
+  }
+}

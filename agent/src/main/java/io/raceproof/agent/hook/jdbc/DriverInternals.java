@@ -1,0 +1,90 @@
+package io.raceproof.agent.hook.jdbc;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What JDBC does not offer, through each driver's own members. Thread-safe. */
+final class DriverInternals {
+  private static final Map<Class<?>, Optional<Rewinder>> REWINDERS = new ConcurrentHashMap<>();
+
+  private DriverInternals() {}
+
+  /**
+   * Moves a forward-only result set before its first row. Returns false, with no effect, unless the
+   * driver has buffered all rows.
+   */
+  static boolean rewindRows(ResultSet rows) throws ReflectiveOperationException, SQLException {
+    Optional<Rewinder> rewinder =
+        REWINDERS.computeIfAbsent(rows.getClass(), DriverInternals::findRewinder);
+    return rewinder.isPresent() && rewinder.get().rewindRows(rows);
+  }
+
+  /** Whether PostgreSQL will answer a commit by rolling back, which its driver does not report. */
+  static boolean isTransactionAborted(Connection connection) {
+    try {
+      return connection.getClass().getName().startsWith("org.postgresql.")
+          && connection
+              .getClass()
+              .getMethod("getTransactionState")
+              .invoke(connection)
+              .toString()
+              .equals("FAILED");
+    } catch (ReflectiveOperationException unsupportedVersion) {
+      return false;
+    }
+  }
+
+  private static Optional<Rewinder> findRewinder(Class<?> type) {
+    try {
+      return Optional.ofNullable(
+          switch (type.getSimpleName()) {
+            case "PgResultSet" ->
+                createPostgresqlRewinder(
+                    type.getDeclaredField("cursor"), type.getDeclaredField("currentRow"));
+            case "ResultSetImpl" -> createMysqlRewinder(type.getMethod("getRows"));
+            case "CompleteResult" ->
+                rows -> {
+                  rows.beforeFirst();
+                  return true;
+                };
+            default -> null;
+          });
+    } catch (ReflectiveOperationException unsupportedVersion) {
+      return Optional.empty();
+    }
+  }
+
+  private static Rewinder createPostgresqlRewinder(Field cursor, Field currentRow) {
+    cursor.setAccessible(true);
+    currentRow.setAccessible(true);
+    return rows -> {
+      boolean buffered = cursor.get(rows) == null;
+      if (buffered) {
+        currentRow.setInt(rows, -1);
+      }
+      return buffered;
+    };
+  }
+
+  private static Rewinder createMysqlRewinder(Method getRows) throws NoSuchMethodException {
+    Method beforeFirst = getRows.getReturnType().getMethod("beforeFirst");
+    return rows -> {
+      Object buffer = getRows.invoke(rows);
+      boolean buffered = buffer.getClass().getName().endsWith(".ResultsetRowsStatic");
+      if (buffered) {
+        beforeFirst.invoke(buffer);
+      }
+      return buffered;
+    };
+  }
+
+  private interface Rewinder {
+    boolean rewindRows(ResultSet rows) throws ReflectiveOperationException, SQLException;
+  }
+}

@@ -1,0 +1,142 @@
+package io.raceproof.agent.hook.jdbc;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.JdbcValues;
+import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlValue;
+import java.sql.BatchUpdateException;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the results of one execution, leaving them unread for the application. */
+final class ResultCapture {
+  private static final int MAX_ROW_COUNT = 500;
+  private static final int MAX_CHARACTER_COUNT = 128 * 1024;
+  private static final int MYSQL_DUPLICATE_KEY = 1062;
+  private static final int MARIADB_RECORD_CHANGED = 1020;
+  private final Statement source;
+  private final List<Execution> expected;
+
+  ResultCapture(Statement source, List<Execution> expected) {
+    this.source = source;
+    this.expected = expected;
+  }
+
+  static SqlValue limitSize(SqlValue value) {
+    return value.text().length() > MAX_CHARACTER_COUNT ? SqlValue.UNKNOWN : value;
+  }
+
+  static SqlResult convertFailure(SQLException failure) {
+    return SqlResult.ofError(
+        switch (failure.getErrorCode()) {
+          case MYSQL_DUPLICATE_KEY -> SqlResult.UNIQUE_VIOLATION;
+          case MARIADB_RECORD_CHANGED -> SqlResult.TRANSACTION_ROLLBACK;
+          default -> requireNonNullElse(failure.getSQLState(), "HY000");
+        });
+  }
+
+  List<Execution> captureResults(@Nullable Object returned, @Nullable SQLException failure)
+      throws SQLException, ReflectiveOperationException {
+    Execution first = expected.get(0);
+    if (returned instanceof ResultSet || Objects.equals(returned, true)) {
+      SqlResult result =
+          copyRows(returned instanceof ResultSet rows ? rows : source.getResultSet());
+      return List.of(
+          first.withResult(
+              first.model().kind().isWrite() && !result.truncated()
+                  ? result.withUpdateCount(result.rows().size())
+                  : result));
+    }
+    long[] counts =
+        failure instanceof BatchUpdateException partial
+            ? requireNonNullElse(partial.getLargeUpdateCounts(), new long[0])
+            : listUpdateCounts(returned);
+    SqlResult keys =
+        failure == null && first.model().kind().isInsert() ? copyGeneratedKeys() : first.result();
+    List<Execution> executions = new ArrayList<>();
+    for (int index = 0; index < expected.size(); index++) {
+      long count = index < counts.length ? counts[index] : Statement.EXECUTE_FAILED;
+      List<List<SqlValue>> ownKeys =
+          expected.size() == 1
+              ? keys.rows()
+              : keys.rows().size() == expected.size() ? List.of(keys.rows().get(index)) : List.of();
+      executions.add(
+          expected
+              .get(index)
+              .withResult(
+                  failure != null && count == Statement.EXECUTE_FAILED
+                      ? convertFailure(failure)
+                      : new SqlResult(
+                          "",
+                          Math.max(SqlResult.UNKNOWN_COUNT, count),
+                          false,
+                          keys.columns(),
+                          ownKeys)));
+    }
+    return executions;
+  }
+
+  private long[] listUpdateCounts(@Nullable Object returned) throws SQLException {
+    if (returned instanceof int[] counts) {
+      return Arrays.stream(counts).asLongStream().toArray();
+    }
+    if (returned instanceof long[] counts) {
+      return counts;
+    }
+    return returned == null
+        ? new long[0]
+        : new long[] {
+          returned instanceof Number count ? count.longValue() : source.getUpdateCount()
+        };
+  }
+
+  private SqlResult copyGeneratedKeys() throws ReflectiveOperationException {
+    try {
+      return copyRows(source.getGeneratedKeys());
+    } catch (SQLException notRequested) {
+      return SqlResult.ofUpdateCount(0);
+    }
+  }
+
+  private SqlResult copyRows(ResultSet resultSet)
+      throws SQLException, ReflectiveOperationException {
+    ResultSetMetaData metadata = resultSet.getMetaData();
+    List<String> labels = new ArrayList<>();
+    for (int index = 1; index <= metadata.getColumnCount(); index++) {
+      labels.add(metadata.getColumnLabel(index).toLowerCase(Locale.ROOT));
+    }
+    List<List<SqlValue>> rows = new ArrayList<>();
+    // Rewinding first shows that it works, before any row is consumed.
+    if (resultSet.getConcurrency() == ResultSet.CONCUR_UPDATABLE
+        || !DriverInternals.rewindRows(resultSet)) {
+      SqlCommand.countUnwatched("rows of a streamed or updatable result set");
+      return new SqlResult("", SqlResult.UNKNOWN_COUNT, true, labels, rows);
+    }
+    int characterCount = 0;
+    try {
+      while (characterCount <= MAX_CHARACTER_COUNT
+          && rows.size() < MAX_ROW_COUNT
+          && resultSet.next()) {
+        List<SqlValue> row = JdbcValues.readRow(resultSet, metadata);
+        for (SqlValue cell : row) {
+          characterCount += cell.text().length();
+        }
+        row.replaceAll(ResultCapture::limitSize);
+        rows.add(SqlRedaction.redactRow(row, labels, expected.get(0).model()));
+      }
+      return new SqlResult("", SqlResult.UNKNOWN_COUNT, resultSet.next(), labels, rows);
+    } finally {
+      DriverInternals.rewindRows(resultSet);
+    }
+  }
+}

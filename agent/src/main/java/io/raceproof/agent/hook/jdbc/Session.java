@@ -1,0 +1,176 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.protocol.sql.SqlDialect;
+import io.raceproof.protocol.sql.SqlIdentity;
+import io.raceproof.protocol.sql.SqlRequest.Kind;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.SqlTemplate;
+import java.net.UnknownHostException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks one connection's transaction, and turns its calls into commands. Confined to the
+ * connection's current user.
+ */
+final class Session {
+  private static final Pattern ISOLATION_CLAUSE = Pattern.compile("(?i)isolation level (\\w+)");
+  private final Connection connection;
+  private SqlIdentity identity;
+  private SqlSession.Server server;
+  private boolean snapshotByDefault;
+  private boolean snapshotReads;
+  private boolean explicitlyBegun;
+  private @Nullable Transaction transaction;
+
+  Session(Connection connection, JdbcUrl url) throws SQLException, UnknownHostException {
+    Templates.preloadParser();
+    this.connection = connection;
+    identity = url.resolveIdentity();
+    server = ServerProbe.probeServer(connection, url);
+    snapshotByDefault =
+        server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
+    snapshotReads = snapshotByDefault;
+  }
+
+  SqlTemplate getTemplate(String sql) {
+    return Templates.getTemplate(sql, identity.dialect());
+  }
+
+  /** Notes a successful call of the connection's method {@code setterName}. */
+  void noteSetting(String setterName, @Nullable Object value) {
+    if (value instanceof Integer level) {
+      snapshotByDefault =
+          level >= Connection.TRANSACTION_REPEATABLE_READ
+              && usesSnapshot(
+                  level == Connection.TRANSACTION_SERIALIZABLE ? "serializable" : "repeatable");
+      snapshotReads = snapshotByDefault;
+    } else if (value instanceof String database
+        && setterName.equals("setCatalog")
+        && identity.dialect() == SqlDialect.MYSQL) {
+      identity = new SqlIdentity(identity.dialect(), identity.host(), identity.port(), database);
+    } else if (value instanceof String schema && setterName.equals("setSchema")) {
+      server =
+          new SqlSession.Server(server.hostName(), server.product(), schema, server.settings());
+    }
+  }
+
+  Object addSavepoint(Object savepoint) {
+    openTransaction().addSavepoint(savepoint);
+    return savepoint;
+  }
+
+  @Nullable Object executeStatements(
+      List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
+    String template = statements.get(0).template();
+    return switch (Templates.getModel(statements.get(0)).kind()) {
+      case COMMIT -> endTransaction(Kind.COMMIT, call);
+      case ROLLBACK -> endTransaction(Kind.ROLLBACK, call);
+      case ROLLBACK_TO_SAVEPOINT -> rollBackTo(getLastWord(template), call);
+      case SAVEPOINT -> {
+        addSavepoint(getLastWord(template));
+        yield call.invokeDriver();
+      }
+      case BEGIN -> {
+        explicitlyBegun = true;
+        noteIsolationClause(template);
+        yield call.invokeDriver();
+      }
+      case SESSION -> {
+        noteIsolationClause(template);
+        yield call.invokeDriver();
+      }
+      case SEQUENCE -> {
+        // Inside a transaction, the service may hold the locks that moving a sequence needs.
+        if (transaction == null) {
+          createCommand(Kind.AUTOCOMMIT).announceSequence(statements);
+        }
+        yield call.invokeDriver();
+      }
+      default -> executeAccesses(statements, source, call);
+    };
+  }
+
+  @Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
+    Transaction ended = transaction;
+    SqlCommand command = createCommand(kind);
+    transaction = null;
+    explicitlyBegun = false;
+    snapshotReads = snapshotByDefault;
+    if (ended == null) {
+      return call.invokeDriver();
+    }
+    if (DriverInternals.isTransactionAborted(connection)) {
+      ended.failWrites();
+    }
+    return command.settleWrites(ended.getWrites(), call);
+  }
+
+  @Nullable Object rollBackTo(Object savepoint, DriverCall call) throws Throwable {
+    return createCommand(Kind.ROLLBACK)
+        .settleWrites(openTransaction().removeWritesAfter(savepoint), call);
+  }
+
+  private @Nullable Object executeAccesses(
+      List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
+    if (!explicitlyBegun && (connection.isClosed() || connection.getAutoCommit())) {
+      return createCommand(Kind.AUTOCOMMIT)
+          .executeStatements(statements, source, call, execution -> {});
+    }
+    Transaction open = openTransaction();
+    return createCommand(Kind.EXECUTE)
+        .executeStatements(
+            statements,
+            source,
+            call,
+            execution -> {
+              if (identity.dialect() == SqlDialect.MYSQL
+                  && execution.result().errorState().startsWith("40")) {
+                open.failWrites();
+              }
+              open.addExecution(execution);
+            });
+  }
+
+  private Transaction openTransaction() {
+    if (transaction == null) {
+      transaction = new Transaction();
+    }
+    return transaction;
+  }
+
+  private SqlCommand createCommand(Kind kind) {
+    return new SqlCommand(
+        identity,
+        new SqlSession(server, transaction == null ? 0 : transaction.getId(), snapshotReads),
+        kind);
+  }
+
+  private void noteIsolationClause(String template) {
+    Matcher clause = ISOLATION_CLAUSE.matcher(template);
+    if (clause.find()) {
+      snapshotReads = usesSnapshot(clause.group(1));
+      if (template.toLowerCase(Locale.ROOT).startsWith("set session")) {
+        snapshotByDefault = snapshotReads;
+      }
+    }
+  }
+
+  /** MySQL's serializable level turns each read into a locking read. */
+  private boolean usesSnapshot(String levelName) {
+    String level = levelName.toLowerCase(Locale.ROOT);
+    return level.startsWith("repeatable")
+        || (level.equals("serializable") && identity.dialect() == SqlDialect.POSTGRESQL);
+  }
+
+  private static String getLastWord(String template) {
+    return template.substring(template.lastIndexOf(' ') + 1).toLowerCase(Locale.ROOT);
+  }
+}

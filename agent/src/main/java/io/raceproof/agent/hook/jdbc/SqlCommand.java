@@ -1,0 +1,195 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.SqlClassifier;
+import io.raceproof.protocol.sql.SqlIdentity;
+import io.raceproof.protocol.sql.SqlRequest;
+import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.StatementModel;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records, and in replay mode gates, one call that reaches the server. A failure of the recording
+ * never reaches the caller.
+ */
+final class SqlCommand {
+  private static final SqlResult EXPECTED_RESULT = SqlResult.ofUpdateCount(SqlResult.UNKNOWN_COUNT);
+  private static final int MAX_DESCRIPTION_LENGTH = 120;
+  private static final ThreadLocal<@Nullable TraceClassifiers> CLASSIFIERS = new ThreadLocal<>();
+  private final SqlIdentity identity;
+  private final SqlSession session;
+  private final SqlRequest.Kind kind;
+  private Bytes request = Bytes.EMPTY;
+
+  SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
+    this.identity = identity;
+    this.session = session;
+    this.kind = kind;
+  }
+
+  static void countUnwatched(String description) {
+    AgentRuntime.getBackend()
+        .countUnwatched(
+            "jdbc",
+            description.substring(0, Math.min(description.length(), MAX_DESCRIPTION_LENGTH)));
+  }
+
+  /**
+   * Lets the sandbox move a sequence that a migration has just created to its range of generated
+   * keys.
+   */
+  void announceSequence(List<SqlStatement> statements) {
+    if (AgentRuntime.getBackend().isReplay()
+        && statements.get(0).template().regionMatches(true, 0, "select", 0, 6)) {
+      request = new SqlRequest(kind, statements).toBytes();
+      AgentRuntime.getBackend().prepareStore(createOperation(Bytes.EMPTY, Completion.PENDING));
+    }
+  }
+
+  @Nullable Object executeStatements(
+      List<SqlStatement> statements,
+      Statement source,
+      DriverCall call,
+      Consumer<Execution> listener)
+      throws Throwable {
+    List<Execution> expected = new ArrayList<>(statements.size());
+    for (SqlStatement statement : statements) {
+      StatementModel model = Templates.getModel(statement);
+      if (model.kind() == StatementModel.Kind.UNPARSED && Tracer.isInsideEntry()) {
+        countUnwatched("unparsed SQL: " + statement.template());
+      }
+      expected.add(
+          new Execution(SqlRedaction.redactStatement(statement, model), model, EXPECTED_RESULT));
+    }
+    return recordCall(
+        expected,
+        call,
+        (returned, failure) -> {
+          List<Execution> executions =
+              new ResultCapture(source, expected).captureResults(returned, failure);
+          executions.forEach(listener);
+          return executions;
+        });
+  }
+
+  /** Commits or rolls back {@code writes}. */
+  @Nullable Object settleWrites(List<Execution> writes, DriverCall call) throws Throwable {
+    return recordCall(
+        writes,
+        call,
+        (returned, failure) ->
+            failure == null
+                ? writes
+                : writes.stream()
+                    .map(write -> write.withResult(ResultCapture.convertFailure(failure)))
+                    .toList());
+  }
+
+  private @Nullable Object recordCall(
+      List<Execution> expected, DriverCall call, ResultSource results) throws Throwable {
+    Command command = beginCommand(expected);
+    if (command == null) {
+      return call.invokeDriver();
+    }
+    Object returned;
+    try {
+      returned = call.invokeDriver();
+    } catch (Throwable failure) {
+      // After a lost connection, the statements may or may not have taken effect.
+      boolean replied =
+          failure instanceof SQLException error
+              && !String.valueOf(error.getSQLState()).startsWith("08");
+      finishCommand(
+          command,
+          replied ? Completion.REPLIED : Completion.FAILED,
+          () -> replied ? results.listExecutions(null, (SQLException) failure) : expected);
+      throw failure;
+    }
+    finishCommand(command, Completion.REPLIED, () -> results.listExecutions(returned, null));
+    return returned;
+  }
+
+  private @Nullable Command beginCommand(List<Execution> expected) {
+    try {
+      Task task = Tracer.getOrStartTask();
+      if (task == null) {
+        return null;
+      }
+      request =
+          new SqlRequest(kind, expected.stream().map(Execution::statement).toList()).toBytes();
+      List<Access> accesses = getClassifier(task).predictAccesses(kind, expected);
+      Command command =
+          Command.beginAt(
+              task,
+              Tracer.captureSite(task),
+              accesses.stream().mapToLong(access -> access.resource().hashKey()).toArray());
+      if (AgentRuntime.getBackend().isReplay()) {
+        command.gate(createOperation(Bytes.EMPTY, Completion.PENDING), accesses).join();
+      }
+      return command;
+    } catch (RuntimeException | LinkageError failure) {
+      countUnwatched("recording failed: " + failure.getClass().getName());
+      return null;
+    }
+  }
+
+  private void finishCommand(
+      Command command, Completion completion, Callable<List<Execution>> source) {
+    try {
+      List<Execution> executions = source.call();
+      Bytes response =
+          completion == Completion.REPLIED
+              ? SqlResult.encodeAll(executions.stream().map(Execution::result).toList())
+              : Bytes.EMPTY;
+      command.finish(
+          createOperation(response, completion),
+          getClassifier(command.getTask()).classifyRequest(kind, executions),
+          List.of());
+    } catch (Exception | LinkageError failure) {
+      command.discard();
+      countUnwatched("recording failed: " + failure.getClass().getName());
+    }
+  }
+
+  private Operation createOperation(Bytes response, Completion completion) {
+    return new Operation(
+        Protocol.SQL, identity.toString(), request, response, completion, session.toBytes());
+  }
+
+  private SqlClassifier getClassifier(Task task) {
+    TraceClassifiers classifiers = CLASSIFIERS.get();
+    if (classifiers == null || classifiers.traceId != task.getTraceId()) {
+      classifiers = new TraceClassifiers(task.getTraceId(), new HashMap<>());
+      CLASSIFIERS.set(classifiers);
+    }
+    return classifiers.byStore.computeIfAbsent(
+        identity, store -> new SqlClassifier(store.toString()));
+  }
+
+  private interface ResultSource {
+    List<Execution> listExecutions(@Nullable Object returned, @Nullable SQLException failure)
+        throws SQLException, ReflectiveOperationException;
+  }
+
+  /** What this thread has read in its current trace. */
+  private record TraceClassifiers(long traceId, Map<SqlIdentity, SqlClassifier> byStore) {}
+}

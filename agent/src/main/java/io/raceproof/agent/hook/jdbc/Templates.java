@@ -1,0 +1,81 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.sql.SqlDialect;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.SqlTemplate;
+import io.raceproof.protocol.sql.StatementCache;
+import io.raceproof.protocol.sql.StatementModel;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Caches templates, and parses them on a background thread. Thread-safe. */
+final class Templates {
+  private static final int MAX_CACHED_TEMPLATES = 1024;
+  private static final int MAX_CACHED_SQL_LENGTH = 4096;
+  private static final long PARSE_TIMEOUT_MILLIS = 20;
+  private static final StatementModel UNPARSED =
+      StatementModel.ofKind(StatementModel.Kind.UNPARSED);
+  private static final StatementCache MODELS =
+      new StatementCache(AgentRuntime.getBackend().isReplay() ? Runnable::run : createExecutor());
+  private static final Map<SqlDialect, Map<String, SqlTemplate>> TEMPLATES =
+      new ConcurrentHashMap<>();
+
+  private Templates() {}
+
+  /** Starts loading the parser's classes, ahead of the first statement. */
+  static void preloadParser() {
+    var unused = MODELS.getModel("UPDATE t SET n = n + ? WHERE id IN (SELECT max(id) FROM t)");
+  }
+
+  static SqlTemplate getTemplate(String sql, SqlDialect dialect) {
+    Map<String, SqlTemplate> templates =
+        TEMPLATES.computeIfAbsent(dialect, unused -> new ConcurrentHashMap<>());
+    SqlTemplate template = templates.get(sql);
+    if (template == null) {
+      template = SqlTemplate.of(sql, dialect);
+      if (templates.size() >= MAX_CACHED_TEMPLATES) {
+        templates.clear();
+      }
+      if (sql.length() <= MAX_CACHED_SQL_LENGTH) {
+        templates.put(sql, template);
+      }
+    }
+    return template;
+  }
+
+  /** Returns an UNPARSED model if the template is new and its parsing takes too long. */
+  static StatementModel getModel(SqlStatement statement) {
+
+    try (Activation ignored = Tracer.suppress()) {
+      return MODELS.getModel(statement.template()).get(PARSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return UNPARSED;
+    } catch (ExecutionException | TimeoutException e) {
+      return UNPARSED;
+    }
+  }
+
+  private static Executor createExecutor() {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.MINUTES,
+        new LinkedBlockingQueue<>(MAX_CACHED_TEMPLATES),
+        task -> {
+          Thread thread = new Thread(task, "raceproof-sql-parser");
+          thread.setDaemon(true);
+          return thread;
+        });
+  }
+}

@@ -1,0 +1,59 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.SqlResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The writes of one open transaction. Confined to the connection's current user. */
+final class Transaction {
+  static final int MAX_STATEMENT_COUNT = 1000;
+  private static final AtomicLong LAST_ID = new AtomicLong();
+  private final long id = LAST_ID.incrementAndGet();
+  private final List<Execution> writes = new ArrayList<>();
+  private final Map<Object, Integer> writeCountsBySavepoint = new HashMap<>();
+
+  long getId() {
+    return id;
+  }
+
+  List<Execution> getWrites() {
+    return writes;
+  }
+
+  void addExecution(Execution execution) {
+    if (!execution.model().kind().isWrite() || !execution.result().hasAffectedRows()) {
+      return;
+    }
+    if (writes.size() < MAX_STATEMENT_COUNT) {
+      writes.add(execution);
+    } else {
+      SqlCommand.countUnwatched("write beyond a transaction's first " + MAX_STATEMENT_COUNT);
+    }
+  }
+
+  /** Notes that the server rolled the transaction back. */
+  void failWrites() {
+    writes.replaceAll(write -> write.withResult(SqlResult.ofError(SqlResult.TRANSACTION_ROLLBACK)));
+  }
+
+  /** {@code savepoint} is a name or a {@link Savepoint}. */
+  void addSavepoint(Object savepoint) {
+    if (writeCountsBySavepoint.size() < MAX_STATEMENT_COUNT) {
+      writeCountsBySavepoint.put(savepoint, writes.size());
+    }
+  }
+
+  List<Execution> removeWritesAfter(Object savepoint) {
+    List<Execution> tail =
+        writes.subList(
+            Math.min(writes.size(), writeCountsBySavepoint.getOrDefault(savepoint, writes.size())),
+            writes.size());
+    List<Execution> removed = List.copyOf(tail);
+    tail.clear();
+    return removed;
+  }
+}

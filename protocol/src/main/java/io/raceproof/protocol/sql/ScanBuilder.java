@@ -1,0 +1,35 @@
+package io.raceproof.protocol.sql;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.sf.jsqlparser.schema.Table;
+
+/** A {@link TableScan} under construction. */
+final class ScanBuilder {
+  final int index;
+  final List<Condition> conditions = new ArrayList<>();
+  final Set<String> filterColumns = new HashSet<>();
+  final Set<String> valueColumns = new HashSet<>();
+  boolean exact = true;
+  private final Table table;
+  private final TableScan.Role role;
+
+  ScanBuilder(int index, Table table, TableScan.Role role) {
+    this.index = index;
+    this.table = table;
+    this.role = role;
+  }
+
+  TableScan build() {
+    return new TableScan(
+        Expressions.normalizeName(table.getSchemaName()),
+        Expressions.normalizeName(table.getName()),
+        role,
+        List.copyOf(conditions),
+        exact,
+        Set.copyOf(filterColumns),
+        Set.copyOf(valueColumns));
+  }
+}

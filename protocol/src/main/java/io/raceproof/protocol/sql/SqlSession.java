@@ -1,0 +1,50 @@
+package io.raceproof.protocol.sql;
+
+import io.raceproof.protocol.codec.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The circumstances of a SQL operation, stored as its seed hints.
+ *
+ * @param transactionId unique within the process; 0 for a statement in autocommit mode
+ * @param snapshotReads whether non-locking reads see the state at the transaction's first read
+ */
+public record SqlSession(Server server, long transactionId, boolean snapshotReads) {
+  /** The user that a private server accepts without a password. */
+  public static final String SANDBOX_USER = "root";
+
+  public static SqlSession fromBytes(Bytes bytes) {
+    LineReader reader = new LineReader(bytes.toUtf8());
+    List<String> fields = reader.readFields(5);
+    List<Setting> settings = new ArrayList<>();
+    while (reader.hasLine()) {
+      List<String> setting = reader.readFields(2);
+      settings.add(new Setting(setting.get(0), setting.get(1)));
+    }
+    return new SqlSession(
+        new Server(fields.get(0), fields.get(1), fields.get(2), settings),
+        Long.parseLong(fields.get(3)),
+        Boolean.parseBoolean(fields.get(4)));
+  }
+
+  public Bytes toBytes() {
+    LineWriter writer =
+        new LineWriter()
+            .writeFields(
+                server.hostName, server.product, server.schema, transactionId, snapshotReads);
+    server.settings.forEach(setting -> writer.writeFields(setting.name, setting.value));
+    return writer.toBytes();
+  }
+
+  /**
+   * What a new connection found out about its server.
+   *
+   * @param product {@code postgresql}, {@code mariadb} or {@code mysql}
+   * @param schema the schema of unqualified table names; empty on MySQL
+   * @param settings the server's defaults that affect concurrency, such as the isolation level
+   */
+  public record Server(String hostName, String product, String schema, List<Setting> settings) {}
+
+  public record Setting(String name, String value) {}
+}

@@ -1,0 +1,193 @@
+package io.raceproof.replay.store.sql;
+
+import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.StatementModel.ColumnReference;
+import io.raceproof.protocol.sql.StatementModel.Output;
+import io.raceproof.protocol.sql.StatementModel.Output.Form;
+import io.raceproof.protocol.sql.TableScan;
+import io.raceproof.replay.store.sql.Timeline.Visibility;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Adds the fewest rows with which one result row of an aggregate query has its recorded value. How
+ * a total divides among them is unknown, so those cells are placeholders.
+ */
+final class AggregateRows {
+  private static final int MAX_ROW_COUNT = 10_000;
+  private final RecordedState state;
+  private final BoundStatement query;
+  private final List<Output> outputs;
+  private final List<SqlValue> values;
+  private final List<Row> groupCells;
+
+  /** The scan that has one row for each aggregated row. */
+  private final int scanIndex;
+
+  private AggregateRows(RecordedState state, BoundStatement query, List<SqlValue> values) {
+    this.state = state;
+    this.query = query;
+    this.values = values;
+    outputs = query.resolveOutputs();
+    groupCells = SeedDerivation.splitResultRow(query, outputs, values);
+    scanIndex =
+        outputs.stream()
+            .filter(output -> output.form() != Form.COLUMN)
+            .flatMap(output -> output.columns().stream())
+            .mapToInt(ColumnReference::scanIndex)
+            .findFirst()
+            .orElseGet(
+                () ->
+                    IntStream.range(0, query.scans().size())
+                        .filter(index -> isInner(index) && !isJoinedByKey(index))
+                        .findFirst()
+                        .orElse(0));
+  }
+
+  static void addMissingRows(RecordedState state, BoundStatement query) {
+    boolean complete = query.isResultComplete();
+    if (!state.hasObserved(query)) {
+      for (List<SqlValue> values : query.getResult().rows()) {
+        complete &= new AggregateRows(state, query, values).addRows();
+      }
+      state.addScans(query, complete);
+    }
+  }
+
+  /** Returns whether the number of rows is known. */
+  private boolean addRows() {
+    BoundScan scan = query.scans().get(scanIndex);
+    if (scan.scan().role() == TableScan.Role.SUBQUERY) {
+      return false;
+    }
+    List<RowHistory> members =
+        state
+            .streamRows(scan.table())
+            .filter(
+                row ->
+                    row.getExistence(query) == Visibility.VISIBLE
+                        && scan.matches(getCells(row))
+                        && getCells(row).includes(groupCells.get(scanIndex)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Optional<Long> count =
+        IntStream.range(0, values.size())
+            .filter(index -> outputs.get(index).form() == Form.COUNT)
+            .boxed()
+            .flatMap(index -> values.get(index).toNumber().stream())
+            .map(BigDecimal::longValue)
+            .findFirst();
+    while (members.size() < Math.min(MAX_ROW_COUNT, count.orElse(0L))) {
+      members.add(addMember());
+    }
+    boolean mayGrow = count.isEmpty() && !state.isComplete(scan);
+    for (int index = 0; index < values.size(); index++) {
+      Row missing = computeMissingCells(outputs.get(index), values.get(index), members);
+      Optional<RowHistory> holder =
+          members.stream()
+              .filter(
+                  row -> getCells(row).selectColumns(missing.cells().keySet()).equals(Row.EMPTY))
+              .findFirst();
+      boolean needsRow =
+          !missing.equals(Row.EMPTY)
+              || (outputs.get(index).form() == Form.EXISTS
+                  && values.get(index).toKeyText().equals("1"));
+      if (needsRow && holder.isEmpty() && mayGrow) {
+        holder = Optional.of(addMember());
+        members.add(holder.get());
+      }
+      holder.ifPresent(row -> row.addPlaceholders(missing));
+      Row neutral =
+          createCells(
+              outputs.get(index),
+              outputs.get(index).form() == Form.SUM ? SqlValue.ofNumber(0) : values.get(index));
+      members.forEach(row -> row.addPlaceholders(neutral));
+    }
+    return count.isPresent() || (members.isEmpty() && outputs.get(0).form() == Form.EXISTS);
+  }
+
+  /** Returns the cells that one more row needs for {@code output} to equal {@code value}. */
+  private Row computeMissingCells(Output output, SqlValue value, List<RowHistory> members) {
+    if (output.form() == Form.REPRESENTATIVE && !value.isNull()) {
+      Row cells = createCells(output, value);
+      return members.stream().anyMatch(row -> getCells(row).includes(cells)) ? Row.EMPTY : cells;
+    }
+    if (output.form() != Form.SUM) {
+      return Row.EMPTY;
+    }
+    BigDecimal remainder = value.toNumber().orElse(BigDecimal.ZERO);
+    for (RowHistory member : members) {
+      remainder =
+          remainder.subtract(
+              output.columns().stream()
+                  .map(
+                      column ->
+                          getCells(member)
+                              .getValue(column.name())
+                              .toNumber()
+                              .orElse(BigDecimal.ZERO))
+                  .reduce(BigDecimal.ONE, BigDecimal::multiply));
+    }
+    return remainder.signum() == 0
+        ? Row.EMPTY
+        : createCells(output, SqlValue.ofNumber(remainder.stripTrailingZeros()));
+  }
+
+  /** Gives {@code value} to the output's last column, and 1 to the other factors of a product. */
+  private static Row createCells(Output output, SqlValue value) {
+    Map<String, SqlValue> cells = new HashMap<>();
+    List<ColumnReference> columns = output.form() == Form.COLUMN ? List.of() : output.columns();
+    columns.forEach(
+        column ->
+            cells.put(
+                column.name(), cells.size() == columns.size() - 1 ? value : SqlValue.ofNumber(1)));
+    return new Row(cells);
+  }
+
+  private RowHistory addMember() {
+    BoundScan scan = query.scans().get(scanIndex);
+    RowHistory member =
+        state.addRow(
+            scan.table(), groupCells.get(scanIndex).withDefaults(scan.getEqualities()), query);
+    member.addPlaceholders(Placeholders.satisfyFilter(scan, query));
+    Map<Integer, RowHistory> joined = new HashMap<>(Map.of(scanIndex, member));
+    IntStream.range(0, groupCells.size())
+        .filter(index -> index != scanIndex && isInner(index))
+        .forEach(
+            index ->
+                joined.put(
+                    index,
+                    state.observeRow(
+                        query.scans().get(index), groupCells.get(index), query, List.of())));
+    state.linkRows(query, joined);
+    return member;
+  }
+
+  private Row getCells(RowHistory row) {
+    return row.applyWrites(row.getSeedRow(), query);
+  }
+
+  private boolean isInner(int index) {
+    return query.scans().get(index).scan().role() == TableScan.Role.INNER;
+  }
+
+  private boolean isJoinedByKey(int index) {
+    return query.getModel().joins().stream()
+        .flatMap(join -> Stream.of(join.left(), join.right()))
+        .anyMatch(
+            column ->
+                column.scanIndex() == index
+                    && query
+                        .scans()
+                        .get(index)
+                        .table()
+                        .uniqueKeys()
+                        .contains(List.of(column.name())));
+  }
+}

@@ -1,0 +1,95 @@
+package io.raceproof.replay.store.sql;
+
+import io.raceproof.protocol.sql.Condition;
+import io.raceproof.protocol.sql.Condition.Operator;
+import io.raceproof.protocol.sql.SqlKeys;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.TableScan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A statement's scan, resolved against the schema.
+ *
+ * @param conditions those on the table's own columns, including the ones that joins imply
+ */
+record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlStatement statement) {
+  /** Returns the cells that every matching row has. */
+  Row getEqualities() {
+    Map<String, SqlValue> cells = new HashMap<>();
+    for (Condition condition : conditions) {
+      List<SqlValue> values = condition.listValues(statement);
+      if (condition.operator() == Operator.EQUAL && values.size() == 1) {
+        cells.put(condition.column(), values.get(0));
+      }
+    }
+    return new Row(cells);
+  }
+
+  /** Whether no known cell of {@code row} fails a condition. */
+  boolean mayMatch(Row row) {
+    return conditions.stream()
+        .allMatch(
+            condition -> !row.getValue(condition.column()).isKnown() || acceptsRow(condition, row));
+  }
+
+  boolean matches(Row row) {
+    return conditions.stream().allMatch(condition -> acceptsRow(condition, row));
+  }
+
+  /**
+   * Whether {@code row} belongs to the entity that the scan looks up, whatever its status or
+   * amount.
+   */
+  boolean identifies(Row row) {
+    List<Condition> lookups = listLookups();
+    return lookups.isEmpty()
+        ? matches(row)
+        : lookups.stream().allMatch(condition -> acceptsRow(condition, row));
+  }
+
+  /** Returns the equality conditions that single out an entity. */
+  List<Condition> listLookups() {
+    return conditions.stream()
+        .filter(
+            condition ->
+                condition.operator() == Operator.EQUAL
+                    && (table.getRowKey().contains(condition.column())
+                        || condition.listValues(statement).stream()
+                            .anyMatch(value -> SqlKeys.isSelective(condition.column(), value))))
+        .toList();
+  }
+
+  /**
+   * Whether every row that {@code other} selects satisfies this scan's conditions. Time bounds move
+   * with the clock, and count as equal.
+   */
+  boolean covers(BoundScan other) {
+    return table.equals(other.table)
+        && conditions.stream()
+            .allMatch(
+                condition ->
+                    other.conditions.stream()
+                        .anyMatch(
+                            narrower -> {
+                              List<SqlValue> values = narrower.listValues(other.statement);
+                              if (!narrower.column().equals(condition.column())) {
+                                return false;
+                              }
+                              if (narrower.operator() == Operator.EQUAL) {
+                                return values.stream()
+                                    .allMatch(value -> condition.acceptsValue(value, statement));
+                              }
+                              return narrower.operator() == condition.operator()
+                                  && (values.equals(condition.listValues(statement))
+                                      || values.get(0).type() == SqlValue.Type.TIMESTAMP);
+                            }));
+  }
+
+  private boolean acceptsRow(Condition condition, Row row) {
+    SqlValue cell = row.getValue(condition.column());
+    return cell.isKnown() && condition.acceptsValue(cell, statement);
+  }
+}

@@ -1,0 +1,239 @@
+package io.raceproof.replay.store.sql;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.sql.Condition;
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.Operand;
+import io.raceproof.protocol.sql.SqlRequest;
+import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.StatementCache;
+import io.raceproof.protocol.sql.StatementModel;
+import io.raceproof.protocol.sql.StatementModel.ColumnReference;
+import io.raceproof.protocol.sql.StatementModel.JoinCondition;
+import io.raceproof.protocol.sql.StatementModel.Output;
+import io.raceproof.protocol.sql.TableScan;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * One statement of an event, resolved against the schema.
+ *
+ * @param scans one for each of the model's scans; empty if one of them is not a table of the
+ *     database
+ */
+record BoundStatement(
+    Event event, SqlRequest.Kind requestKind, Execution execution, List<BoundScan> scans) {
+  private static final StatementCache MODELS = new StatementCache(Runnable::run);
+
+  static List<Execution> decodeExecutions(Operation operation) {
+    List<SqlStatement> statements = SqlRequest.fromBytes(operation.request()).statements();
+    List<SqlResult> results = SqlResult.decodeAll(operation.response());
+    return IntStream.range(0, results.size())
+        .mapToObj(
+            index ->
+                new Execution(
+                    statements.get(index),
+                    MODELS.getModel(statements.get(index).template()).join(),
+                    results.get(index)))
+        .toList();
+  }
+
+  static List<BoundStatement> bindEvents(List<Event> events, Database database) {
+    List<BoundStatement> statements = new ArrayList<>();
+    for (Event event : events) {
+      SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
+      String defaultSchema = SqlSession.fromBytes(event.operation().seedHints()).server().schema();
+      for (Execution execution : decodeExecutions(event.operation())) {
+        statements.add(
+            new BoundStatement(
+                event, kind, execution, bindScans(execution, database, defaultSchema)));
+      }
+    }
+    return statements;
+  }
+
+  StatementModel getModel() {
+    return execution.model();
+  }
+
+  SqlResult getResult() {
+    return execution.result();
+  }
+
+  SqlSession getSession() {
+    return SqlSession.fromBytes(event.operation().seedHints());
+  }
+
+  BoundScan getTarget() {
+    return scans.get(0);
+  }
+
+  /** Returns the scans that select rows: all but the target of an INSERT. */
+  List<BoundScan> listReadScans() {
+    return getModel().kind().isInsert() && !scans.isEmpty()
+        ? scans.subList(1, scans.size())
+        : scans;
+  }
+
+  boolean isInSameTransaction(BoundStatement other) {
+    long transactionId = getSession().transactionId();
+    return transactionId != 0
+        && transactionId == other.getSession().transactionId()
+        && event.origin().equals(other.event.origin());
+  }
+
+  /** Whether this is a query that sees the state at its transaction's first query. */
+  boolean readsSnapshot() {
+    return getModel().kind() == StatementModel.Kind.SELECT
+        && !getModel().traits().contains(StatementModel.Trait.LOCKING)
+        && getSession().snapshotReads();
+  }
+
+  /** Whether no row that passes the filter is missing from the result. */
+  boolean isResultComplete() {
+    Operand limit = getModel().limit();
+    long rowCount = Math.max(getResult().updateCount(), getResult().rows().size());
+    return !getResult().truncated()
+        && (limit == null
+            || rowCount
+                < limit
+                    .getValue(execution.statement())
+                    .toNumber()
+                    .orElse(BigDecimal.ZERO)
+                    .longValue());
+  }
+
+  /** Returns the known cells of each inserted row, with the keys that the server generated. */
+  List<Row> listInsertedRows() {
+    List<Row> rows = new ArrayList<>();
+    List<Map<String, SqlValue>> suppliedRows = execution.listInsertedRows();
+    for (Map<String, SqlValue> supplied : suppliedRows) {
+      Map<String, SqlValue> cells = new HashMap<>();
+      if (getResult().rows().size() == suppliedRows.size()) {
+        List<SqlValue> returned = getResult().rows().get(rows.size());
+        for (int index = 0; index < returned.size(); index++) {
+          cells.put(resolveInsertColumn(getResult().columns().get(index)), returned.get(index));
+        }
+      }
+      supplied.forEach((column, value) -> cells.put(resolveInsertColumn(column), value));
+      rows.add(new Row(cells).selectColumns(getTarget().table().listColumnNames()));
+    }
+    return rows;
+  }
+
+  /**
+   * Returns one output for each result column, with each {@code *} expanded and each column's scan
+   * resolved.
+   */
+  List<Output> resolveOutputs() {
+    List<String> labels = getResult().columns();
+    List<Output> outputs = new ArrayList<>();
+    for (Output output : getModel().outputs()) {
+      if (output.form() == Output.Form.COLUMN
+          && output.columns().get(0).name().equals(TableScan.ALL_COLUMNS)) {
+        int scanIndex = output.columns().get(0).scanIndex();
+        labels.stream()
+            .skip(outputs.size())
+            .limit(scans.get(scanIndex).table().columns().size())
+            .forEach(
+                label ->
+                    outputs.add(
+                        resolveOutput(
+                            Output.Form.COLUMN, List.of(new ColumnReference(scanIndex, label)))));
+      } else {
+        outputs.add(resolveOutput(output.form(), output.columns()));
+      }
+    }
+    return outputs.size() == labels.size()
+        ? outputs
+        : labels.stream()
+            .map(
+                label -> resolveOutput(Output.Form.COLUMN, List.of(new ColumnReference(-1, label))))
+            .toList();
+  }
+
+  private Output resolveOutput(Output.Form form, List<ColumnReference> columns) {
+    List<ColumnReference> resolved =
+        columns.stream()
+            .flatMap(
+                column ->
+                    IntStream.range(0, scans.size())
+                        .filter(
+                            index ->
+                                (column.scanIndex() < 0 || column.scanIndex() == index)
+                                    && scans.get(index).scan().role() != TableScan.Role.SUBQUERY
+                                    && scans.get(index).table().hasColumn(column.name()))
+                        .limit(1)
+                        .mapToObj(index -> new ColumnReference(index, column.name())))
+            .toList();
+    return resolved.size() == columns.size()
+        ? new Output(form, resolved)
+        : new Output(Output.Form.OTHER, List.of());
+  }
+
+  /** MySQL's drivers label the generated key with a name of their own. */
+  private String resolveInsertColumn(String label) {
+    List<Table.Column> columns = getTarget().table().columns();
+    if (label.startsWith("#")) {
+      return columns.stream()
+          .skip(Integer.parseInt(label.substring(1)))
+          .map(Table.Column::name)
+          .findFirst()
+          .orElse(label);
+    }
+    return label.equals("insert_id") || label.equals("generated_key")
+        ? columns.stream()
+            .filter(column -> column.fallback() == Table.Fallback.SEQUENCE)
+            .map(Table.Column::name)
+            .findFirst()
+            .orElse(label)
+        : label;
+  }
+
+  private static List<BoundScan> bindScans(
+      Execution execution, Database database, String defaultSchema) {
+    List<TableScan> scans = execution.model().scans();
+    List<BoundScan> boundScans = new ArrayList<>();
+    for (TableScan scan : scans) {
+      Optional<Table> table =
+          database.findTable(scan.schema().isEmpty() ? defaultSchema : scan.schema(), scan.table());
+      if (table.isEmpty()) {
+        return List.of();
+      }
+      List<Condition> conditions = new ArrayList<>(scan.conditions());
+      for (JoinCondition join : execution.model().joins()) {
+        if (join.left().scanIndex() == boundScans.size()) {
+          conditions.addAll(transferConditions(scans, join.right(), join.left()));
+        }
+        if (join.right().scanIndex() == boundScans.size()) {
+          conditions.addAll(transferConditions(scans, join.left(), join.right()));
+        }
+      }
+      conditions.removeIf(condition -> !table.get().hasColumn(condition.column()));
+      boundScans.add(new BoundScan(table.get(), scan, conditions, execution.statement()));
+    }
+    return boundScans;
+  }
+
+  private static List<Condition> transferConditions(
+      List<TableScan> scans, ColumnReference source, ColumnReference destination) {
+    TableScan scan = scans.get(source.scanIndex());
+    boolean restrictsResult =
+        scan.role() == TableScan.Role.INNER || source.scanIndex() < destination.scanIndex();
+    return scan.conditions().stream()
+        .filter(condition -> restrictsResult && condition.column().equals(source.name()))
+        .map(
+            condition ->
+                new Condition(destination.name(), condition.operator(), condition.operands()))
+        .toList();
+  }
+}

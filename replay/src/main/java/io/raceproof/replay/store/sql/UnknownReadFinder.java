@@ -1,0 +1,239 @@
+package io.raceproof.replay.store.sql;
+
+import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.StatementModel;
+import io.raceproof.protocol.sql.StatementModel.Assignment;
+import io.raceproof.protocol.sql.StatementModel.Kind;
+import io.raceproof.protocol.sql.TableScan;
+import io.raceproof.replay.store.GeneratedKeys;
+import io.raceproof.replay.store.UnknownRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the statements of one run whose results the recording does not support. */
+final class UnknownReadFinder {
+  private final Database database;
+  private final RecordedState state;
+  private final List<BoundStatement> recorded;
+  private final List<BoundStatement> earlierWrites = new ArrayList<>();
+  private final List<UnknownRead> reads = new ArrayList<>();
+
+  UnknownReadFinder(Database database, RecordedState state, List<BoundStatement> recorded) {
+    this.database = database;
+    this.state = state;
+    this.recorded = recorded;
+  }
+
+  List<UnknownRead> findUnknownReads(List<BoundStatement> run) {
+    for (BoundStatement statement : run) {
+      if (statement.requestKind().executesStatements()) {
+        checkSettings(statement);
+        checkSchema(statement);
+        statement.listReadScans().forEach(scan -> checkScan(statement, scan));
+        if (statement.getModel().kind().isWrite()
+            && !statement.scans().isEmpty()
+            && statement.getResult().hasAffectedRows()) {
+          earlierWrites.add(statement);
+        }
+      }
+    }
+    return reads;
+  }
+
+  private void checkSettings(BoundStatement statement) {
+    List<SqlSession.Setting> actual = statement.getSession().server().settings();
+    recorded.stream()
+        .filter(
+            other -> other.event().origin().service().equals(statement.event().origin().service()))
+        .map(other -> other.getSession().server().settings())
+        .findFirst()
+        .filter(expected -> !expected.equals(actual))
+        .ifPresent(
+            expected ->
+                addRead(
+                    statement,
+                    "",
+                    "the private database server runs with "
+                        + actual
+                        + ", production with "
+                        + expected,
+                    "install production's version of the server on the sandbox nodes, and restart them"));
+  }
+
+  /**
+   * Without a model, only the recorded result shows that a statement found the rows that it needs.
+   */
+  private void checkSchema(BoundStatement statement) {
+    SqlResult result = statement.getResult();
+    boolean modeled =
+        statement.getModel().kind() != Kind.UNPARSED
+            && statement.scans().size() == statement.getModel().scans().size();
+    if (streamRepetitions(statement).anyMatch(other -> other.getResult().equals(result))) {
+      return;
+    }
+    if (result.errorState().startsWith("42")) {
+      addRead(
+          statement,
+          "",
+          "`"
+              + statement.execution().statement()
+              + "` failed in the sandbox with SQLSTATE "
+              + result.errorState()
+              + database.describeScriptError(),
+          describeRemedy(statement, "a current dump of the schema"));
+    } else if (!modeled) {
+      addRead(
+          statement,
+          "",
+          "the rows that `"
+              + statement.execution().statement()
+              + "` reads are unknown, because it uses a view, a stored routine or unsupported syntax",
+          "query the tables directly");
+    } else if (result.errorState().matches("22...|23(?!505)...")
+        && statement.scans().stream()
+            .anyMatch(
+                scan -> findUnknownColumn(scan, statement.getModel()::assignsColumn).isPresent())) {
+      addRead(
+          statement,
+          "",
+          "`"
+              + statement.execution().statement()
+              + "` violated a constraint on values that the recording does not show",
+          describeRemedy(statement, "a dump with rows"));
+    }
+  }
+
+  private void checkScan(BoundStatement statement, BoundScan scan) {
+    List<BoundStatement> repetitions =
+        streamRepetitions(statement)
+            .filter(other -> other.scans().stream().anyMatch(otherScan -> otherScan.covers(scan)))
+            .toList();
+    String key = scan.table().formatPredicateKey(scan.getEqualities());
+    if (repetitions.isEmpty() && !areRowsKnown(scan)) {
+      addRead(
+          statement,
+          key,
+          "the recording does not show the rows " + key,
+          describeRemedy(statement, "a dump with the rows of " + scan.table().name()));
+      return;
+    }
+    // Placeholders reproduce a recorded filter or aggregate, but are not values to return.
+    boolean filterReproduced =
+        repetitions.stream()
+            .anyMatch(
+                other ->
+                    !statement.getModel().kind().isWrite()
+                        || other.getResult().hasAffectedRows()
+                            == statement.getResult().hasAffectedRows());
+    boolean valuesReproduced =
+        !repetitions.isEmpty()
+            && (statement.getModel().isAggregate()
+                || scan.scan().role() == TableScan.Role.SUBQUERY);
+    findUnknownColumn(
+            scan,
+            column ->
+                (!filterReproduced && scan.scan().filterColumns().contains(column))
+                    || (!valuesReproduced && scan.scan().returnsColumn(column)))
+        .ifPresent(
+            column ->
+                addRead(
+                    statement,
+                    key,
+                    "the recording does not show column " + column + " of " + key,
+                    describeRemedy(statement, "a dump with the rows of " + scan.table().name())));
+    if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
+        && streamWrites(scan.table()).anyMatch(write -> storesServiceTime(write, scan))) {
+      addRead(
+          statement,
+          key,
+          "`"
+              + statement.execution().statement()
+              + "` compares the service's replayed clock with the database's real clock",
+          "take both times from one clock");
+    }
+  }
+
+  private boolean areRowsKnown(BoundScan scan) {
+    Table table = scan.table();
+    Row lookup = scan.getEqualities();
+    return state.isComplete(scan)
+        || !database.getBaseline(table).isEmpty()
+        || lookup.cells().values().stream()
+            .anyMatch(value -> GeneratedKeys.isGenerated(value.text()))
+        || Stream.concat(
+                state.streamRows(table).map(RowHistory::getInitialRow),
+                streamWrites(table).flatMap(write -> write.listInsertedRows().stream()))
+            .anyMatch(row -> table.isSameRow(lookup, row));
+  }
+
+  private Optional<String> findUnknownColumn(BoundScan scan, Predicate<String> isUsed) {
+    for (RowHistory row : state.listSeedRows(scan.table())) {
+      Row known = SeedBuilder.getKnownCells(row, database);
+      if (scan.identifies(known.withDefaults(row.getPlaceholders())) && scan.mayMatch(known)) {
+        for (String column : scan.table().listColumnNames()) {
+          if (isUsed.test(column)
+              && !known.getValue(column).isKnown()
+              && !wasOverwritten(scan.table(), known, column)) {
+            return Optional.of(column);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean wasOverwritten(Table table, Row row, String column) {
+    return streamWrites(table)
+        .filter(write -> write.getTarget().identifies(row))
+        .flatMap(write -> write.getModel().assignments().stream())
+        .anyMatch(
+            assignment ->
+                assignment.column().equals(column) && assignment.mode() == Assignment.Mode.SET);
+  }
+
+  private static boolean storesServiceTime(BoundStatement write, BoundScan scan) {
+    List<SqlValue> values = write.execution().statement().values();
+    String[] columns = write.getModel().listSlotColumns(values.size());
+    return IntStream.range(0, values.size())
+        .anyMatch(
+            index ->
+                values.get(index).type() == SqlValue.Type.TIMESTAMP
+                    && scan.scan().filterColumns().contains(columns[index]));
+  }
+
+  private Stream<BoundStatement> streamWrites(Table table) {
+    return earlierWrites.stream().filter(write -> write.getTarget().table().equals(table));
+  }
+
+  private Stream<BoundStatement> streamRepetitions(BoundStatement statement) {
+    return recorded.stream()
+        .filter(
+            other ->
+                other
+                    .execution()
+                    .statement()
+                    .template()
+                    .equals(statement.execution().statement().template()));
+  }
+
+  private String describeRemedy(BoundStatement statement, String content) {
+    return "set `services."
+        + statement.event().origin().service()
+        + ".databases."
+        + database.getIdentity().database()
+        + "` to "
+        + content;
+  }
+
+  private void addRead(BoundStatement statement, String key, String reason, String remedy) {
+    reads.add(
+        new UnknownRead(
+            statement.event().getId(), database.createResource(key, ""), false, reason, remedy));
+  }
+}
