@@ -4,7 +4,6 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.Verdict;
@@ -15,8 +14,6 @@ import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.Gate;
 import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.sandbox.Testbed;
-import io.raceproof.replay.store.Expiry;
-import io.raceproof.replay.store.StoreSet;
 import io.raceproof.replay.stub.StubReplies;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in one run, and how to make it happen. Not thread-safe. */
@@ -37,7 +33,7 @@ final class MoveFinder {
   private final RunLog log;
   private final Deliveries deliveries;
   private final Map<Integer, Event> unstartedRoots = new LinkedHashMap<>();
-  private final List<Expiry> expiries;
+  private final RecordedTimeouts timeouts;
   private Verdict.@Nullable Inconclusive doubt;
 
   MoveFinder(RunContext context, Schedule schedule, RunLog log) {
@@ -47,7 +43,7 @@ final class MoveFinder {
     testbed = context.testbed();
     plan = context.plan();
     deliveries = new Deliveries(context, log, schedule.actorOrder());
-    expiries = new ArrayList<>(StoreSet.findExpiries(plan.recording().listTraces()));
+    timeouts = new RecordedTimeouts(context, log);
     for (int rootIndex = 0; rootIndex < plan.actors().roots().size(); rootIndex++) {
       int actor = plan.actors().getRootActor(rootIndex);
       Event root = plan.actors().roots().get(rootIndex);
@@ -113,7 +109,7 @@ final class MoveFinder {
         moves.add(createCallMove(call));
       } else if (gate instanceof Gate.Timer timer
           && isActive(log.findActor(timer))
-          && (timer.kind() == Gate.Timer.Kind.SLEEP || expiredInProduction(timer))) {
+          && (timer.kind() == Gate.Timer.Kind.SLEEP || timeouts.expiredInProduction(timer))) {
         moves.add(
             new Move(
                 log.findActor(timer),
@@ -137,25 +133,7 @@ final class MoveFinder {
     if (schedule.mode() == Schedule.Mode.FIDELITY && recorded.isPresent()) {
       context.stores().getStore(recorded.get().operation()).restoreObservedValues(recorded.get());
     }
-    for (Expiry expiry : List.copyOf(expiries)) {
-      boolean observer =
-          plan.recording()
-              .findEvent(expiry.observedBy())
-              .filter(
-                  event ->
-                      event.position().traceId() == command.position().traceId()
-                          && StepKeys.describeSite(0, event)
-                              .equals(StepKeys.describeSite(0, command)))
-              .isPresent();
-      if (observer
-          && plan.recording()
-              .findEvent(expiry.setBy())
-              .filter(event -> log.hasPerformed(context.counterparts().getStepKey(event)))
-              .isPresent()) {
-        context.stores().fireExpiry(expiry.key());
-        expiries.remove(expiry);
-      }
-    }
+    timeouts.fireExpiriesBefore(command);
     log.addRelease(command, RunStep.Execution.LIVE);
     testbed.releaseGate(gate);
   }
@@ -268,46 +246,6 @@ final class MoveFinder {
             .anyMatch(
                 gate ->
                     gate instanceof Gate.Call call && log.peekKey(call.event()).equals(stepKey));
-  }
-
-  /**
-   * Whether the recorded task went on, after the timer's whole duration, with a child of its own
-   * still running.
-   */
-  private boolean expiredInProduction(Gate.Timer timer) {
-    List<Event> events = plan.recording().getTrace(timer.traceId()).events();
-    StepPath task = timer.path().getPrefix(Math.max(0, timer.path().depth() - 1));
-    return events.stream()
-        .filter(
-            event ->
-                event.kind() != EventKind.VALUES
-                    && event.getPath().isInside(task)
-                    && event.getPath().compareTo(timer.path()) >= 0)
-        .findFirst()
-        .filter(
-            next ->
-                next.position().label().unjoined().stream()
-                    .filter(branch -> branch.isInside(task))
-                    .anyMatch(
-                        branch -> {
-                          var times =
-                              events.stream()
-                                  .filter(
-                                      event ->
-                                          event.getPath().equals(branch)
-                                              || event.getPath().isInside(branch))
-                                  .flatMapToLong(
-                                      event ->
-                                          LongStream.of(
-                                              event.position().startMicros(),
-                                              event.position().endMicros()))
-                                  .summaryStatistics();
-                          return times.getCount() > 0
-                              && Math.min(times.getMax(), next.position().startMicros())
-                                      - times.getMin()
-                                  >= timer.duration().toNanos() / 2000;
-                        }))
-        .isPresent();
   }
 
   private static StepPath getPath(Gate gate) {

@@ -1,0 +1,118 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.replay.plan.Recording;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.Gate;
+import io.raceproof.replay.store.Expiry;
+import io.raceproof.replay.store.StoreSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** Lets keys and waits expire in one run only where they did in production. Not thread-safe. */
+final class RecordedTimeouts {
+  private final RunContext context;
+  private final Recording recording;
+  private final RunLog log;
+  private final List<Expiry> unfiredExpiries;
+
+  RecordedTimeouts(RunContext context, RunLog log) {
+    this.context = context;
+    this.log = log;
+    recording = context.plan().recording();
+    unfiredExpiries = new ArrayList<>(StoreSet.findExpiries(recording.listTraces()));
+  }
+
+  /** Expires the keys that the waiting {@code command} found expired in production. */
+  void fireExpiriesBefore(Event command) throws IOException {
+    for (Expiry expiry : List.copyOf(unfiredExpiries)) {
+      boolean observer =
+          recording
+              .findEvent(expiry.observedBy())
+              .filter(
+                  event ->
+                      event.position().traceId() == command.position().traceId()
+                          && StepKeys.describeSite(0, event)
+                              .equals(StepKeys.describeSite(0, command)))
+              .isPresent();
+      if (observer && hasHolderReached(expiry)) {
+        context.stores().fireExpiry(expiry.key());
+        unfiredExpiries.remove(expiry);
+      }
+    }
+  }
+
+  /**
+   * Whether the recorded task went on without a child that had run for at least half the timer's
+   * duration.
+   */
+  boolean expiredInProduction(Gate.Timer timer) {
+    List<Event> events = recording.getTrace(timer.traceId()).events();
+    StepPath task = timer.path().getPrefix(Math.max(0, timer.path().depth() - 1));
+    return events.stream()
+        .filter(
+            event ->
+                event.kind() != EventKind.VALUES
+                    && event.getPath().isInside(task)
+                    && event.getPath().compareTo(timer.path()) >= 0)
+        .findFirst()
+        .filter(
+            next ->
+                next.position().label().unjoined().stream()
+                    .filter(branch -> branch.isInside(task))
+                    .anyMatch(
+                        branch -> {
+                          LongSummaryStatistics times =
+                              events.stream()
+                                  .filter(
+                                      event ->
+                                          event.getPath().equals(branch)
+                                              || event.getPath().isInside(branch))
+                                  .flatMapToLong(
+                                      event ->
+                                          LongStream.of(
+                                              event.position().startMicros(),
+                                              event.position().endMicros()))
+                                  .summaryStatistics();
+                          return times.getCount() > 0
+                              && Math.min(times.getMax(), next.position().startMicros())
+                                      - times.getMin()
+                                  >= TimeUnit.MICROSECONDS.convert(timer.duration()) / 2;
+                        }))
+        .isPresent();
+  }
+
+  /**
+   * Whether the task that set the key has done all that it did before the key expired in
+   * production.
+   */
+  private boolean hasHolderReached(Expiry expiry) {
+    List<Event> commands =
+        recording.getTrace(expiry.setBy().traceId()).events().stream()
+            .filter(
+                event ->
+                    event.getId().equals(expiry.setBy())
+                        || (event.kind() == EventKind.COMMAND
+                            && event.getPath().compareTo(expiry.setBy().path()) > 0
+                            && event.position().endMicros() < expiry.atMicros()
+                            && context.plan().liveSet().contains(event)))
+            .toList();
+    // The number of attempts to take a lock differs between runs, so occurrences are not compared.
+    return commands.stream()
+        .allMatch(
+            recorded ->
+                log.getCompletedSteps().stream()
+                    .map(RunStep::event)
+                    .anyMatch(
+                        event ->
+                            event.position().traceId() == recorded.position().traceId()
+                                && StepKeys.describeSite(0, event)
+                                    .equals(StepKeys.describeSite(0, recorded))));
+  }
+}

@@ -1,0 +1,86 @@
+package io.raceproof.replay.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.event.AccessType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutsideOrderTest {
+  @Test
+  void ordersRequestThatStartsAfterTheResponse() {
+    ReplayPlan plan =
+        TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 300, 8), Declarations.NONE);
+    assertThat(new OutsideOrder(plan).ordersAllConflicts(0, 1)).isTrue();
+    assertThat(plan.issueOrder()).containsExactly(0, 1);
+  }
+
+  @Test
+  void leavesOverlappingRequestsUnordered() {
+    ReplayPlan plan =
+        TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 110, 9), Declarations.NONE);
+    assertThat(listStartEdges(plan)).isEmpty();
+    assertThat(plan.issueOrder()).isEmpty();
+  }
+
+  @Test
+  void keepsOrderThatClockUncertaintyLeavesPossible() {
+    ReplayPlan plan =
+        TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 145, 8), Declarations.NONE);
+    assertThat(listStartEdges(plan)).extracting(OutsideOrder.Edge::certain).containsExactly(false);
+  }
+
+  @Test
+  void dropsPossibleOrderThatStaleValueDisproves() {
+    assertThat(
+            listStartEdges(
+                TraceBuilder.planPair(
+                    createUpdate(1, 100, 9), createUpdate(2, 145, 9), Declarations.NONE)))
+        .isEmpty();
+  }
+
+  @Test
+  void respectsOutsideLockUnlessDeclaredQuery() {
+    TraceBuilder holder =
+        new TraceBuilder(1, 100, 900)
+            .addCall(110, 120, "/lock", "granted")
+            .addAccess(130, AccessType.READ, "stock", 9)
+            .addAccess(140, AccessType.WRITE, "stock", 8);
+    TraceBuilder waiter =
+        new TraceBuilder(2, 101, 900)
+            .addCall(111, 200, "/lock", "granted")
+            .addAccess(230, AccessType.READ, "stock", 8)
+            .addAccess(240, AccessType.WRITE, "stock", 7);
+    Declarations query =
+        new Declarations(
+            List.of(
+                new Dependency(
+                    new Glob("*"),
+                    new Glob("*/lock"),
+                    Dependency.Kind.QUERY,
+                    Dependency.IdempotencyKey.DEFAULT,
+                    false)),
+            List.of(),
+            List.of());
+    assertThat(
+            new OutsideOrder(TraceBuilder.planPair(holder, waiter, Declarations.NONE))
+                .ordersAllConflicts(0, 1))
+        .isTrue();
+    assertThat(
+            new OutsideOrder(TraceBuilder.planPair(holder, waiter, query)).ordersAllConflicts(0, 1))
+        .isFalse();
+  }
+
+  private static List<OutsideOrder.Edge> listStartEdges(ReplayPlan plan) {
+    return new OutsideOrder(plan).listEdges(plan.actors().roots().get(1));
+  }
+
+  private static TraceBuilder createUpdate(long traceId, long startMicros, long stock) {
+    return new TraceBuilder(traceId, startMicros, startMicros + 100)
+        .addAccess(startMicros + 1, AccessType.READ, "stock", stock)
+        .addAccess(startMicros + 50, AccessType.WRITE, "stock", stock - 1);
+  }
+}

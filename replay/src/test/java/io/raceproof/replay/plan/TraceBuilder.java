@@ -1,0 +1,138 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.TaskClock;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds the recorded trace of one request on one process, whose clock is uncertain by 5
+ * microseconds.
+ */
+public final class TraceBuilder {
+  private final long traceId;
+  private final long startMicros;
+  private final TaskClock clock = TaskClock.startRoot();
+  private final List<Event> events = new ArrayList<>();
+
+  public TraceBuilder(long traceId, long startMicros, long endMicros) {
+    this.traceId = traceId;
+    this.startMicros = startMicros;
+    addEvent(
+        EventKind.ENTRY,
+        new Position(traceId, clock.nextLabel(), startMicros, startMicros, endMicros),
+        createExchange(":80", "/pay", "ok"),
+        List.of());
+  }
+
+  /** Adds a command on {@code key} that lasts one microsecond and reads or writes {@code value}. */
+  public TraceBuilder addAccess(long micros, AccessType type, String key, long value) {
+    ValueSummary summary = ValueSummary.ofNumber(value);
+    Operation operation =
+        new Operation(
+            Protocol.REDIS,
+            "redis://127.0.0.1:6379/0",
+            RedisCommand.of(type.name()).toBytes(),
+            Bytes.EMPTY,
+            Completion.REPLIED);
+    return addEvent(
+        EventKind.COMMAND,
+        new Position(traceId, clock.nextLabel(), startMicros, micros, micros + 1),
+        operation,
+        List.of(
+            new Access(
+                new Resource(operation.target(), key, ""),
+                type,
+                type.isWrite() ? ValueSummary.UNKNOWN : summary,
+                summary)));
+  }
+
+  /** Adds a call to an unwatched service. */
+  public TraceBuilder addCall(long sentMicros, long repliedMicros, String uri, String reply) {
+    Label fork = clock.forkBranch();
+    clock.joinBranch(fork.path(), TaskClock.startBranch(fork).peekLabel());
+    return addEvent(
+        EventKind.CALL,
+        new Position(traceId, fork, startMicros, sentMicros, repliedMicros),
+        createExchange("outside:80", uri, reply),
+        List.of());
+  }
+
+  public Trace build() {
+    return new Trace(traceId, events);
+  }
+
+  /** Plans the replay of two traces whose last events conflict. */
+  public static ReplayPlan planPair(
+      TraceBuilder first, TraceBuilder second, Declarations declarations) {
+    Witness witness =
+        new Witness(
+            Signature.of(0, 0, 0),
+            0,
+            Anomaly.NONE,
+            0,
+            first.getLastEvent().getId(),
+            second.getLastEvent().getId(),
+            List.of(),
+            0,
+            0);
+    return new Planner(
+            new Candidate(witness, List.of(first.build(), second.build()), List.of(), List.of()),
+            declarations,
+            service -> true)
+        .planPair()
+        .orElseThrow();
+  }
+
+  public Event getLastEvent() {
+    return events.get(events.size() - 1);
+  }
+
+  private TraceBuilder addEvent(
+      EventKind kind, Position position, Operation operation, List<Access> accesses) {
+    events.add(
+        new Event(
+            kind,
+            new Origin(traceId, "shop", "shop-" + traceId, ""),
+            Site.of("shop", "POST /pay", List.of()),
+            position,
+            new TaskState(0, false, 0, 5),
+            operation,
+            accesses,
+            List.of()));
+    return this;
+  }
+
+  private static Operation createExchange(String target, String uri, String reply) {
+    return new Operation(
+        Protocol.HTTP,
+        target,
+        new RecordedRequest("POST", uri, List.of(), HttpBody.of(Bytes.EMPTY)).encode(),
+        new RecordedResponse(200, List.of(), HttpBody.of(Bytes.ofUtf8(reply))).encode(),
+        Completion.REPLIED);
+  }
+}
