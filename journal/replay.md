@@ -1,0 +1,50 @@
+# Choosing what to replay
+
+## Problem
+
+A witness names two accesses. A proof needs processes to start, a seed, replies for everything not started, and a schedule. A checkout
+crosses 15 to 40 services and each JVM costs about a second, so starting everything and trying every interleaving is out.
+
+## Which services run
+
+| Option | Verdict |
+|---|---|
+| Only the services that make the two accesses | A caller that compensates or retries would be missing, and its fix with it: false reports |
+| Every service in both traces | 40 processes per candidate, and every key that any of them reads must be seeded |
+| Paths to shared keys, effects and publishes, growing when a stub misses | Chosen |
+
+Keys that both actors only increment by one or append to do not make a service live. Otherwise one fleet-wide metric would pull in
+every service.
+
+## Which schedules run
+
+Dynamic partial-order reduction would find every distinct interleaving, but needs a sandbox run to discover each branch. Instead the
+solo runs give each actor's command list, and schedules with up to two preemptions are *simulated* on those lists. Only schedules that
+order the conflicts in a new way are run. A read-modify-write needs two; two single atomic commands need none, so most benign
+signatures cost three short runs. Trying fewest preemptions first makes the first harmful schedule minimal, so there is no separate
+minimization pass. The price: a conflict that exists only on a path that no solo run takes is no preemption point.
+
+## Feasibility
+
+The first draft exempted stubbed calls to *watched* services from the outside-order rule, on the grounds that their traces show no
+shared key. That was wrong before it ran: a watched lock service can hold its locks in memory. Every stub is opaque.
+
+Edges that only clock uncertainty allows can point both ways and deadlock a run. They are kept as a weaker class, dropped only when
+nothing else can move. A stale read disproves an edge, except on a key that its writer restores (a lock is absent before and after).
+
+## Fidelity
+
+The design called for a fidelity run before everything else. Real code on a real seed is a valid execution whether or not it matches
+the recording, so fidelity only guards against a sandbox configured unlike production. It now runs after a harm is found, which saves
+two runs on every benign witness.
+
+## State in warm processes
+
+Fresh processes for each of about twelve runs would cost 12 s or more per witness. Warm ones can remember a request (a dedupe set, an
+id counter). The first solo run is repeated, and after a harm so are the serial runs; any difference switches that witness to fresh
+processes. The third reproduction is always cold, because a bundle's rerun is.
+
+## Rerun
+
+Following the recorded schedule cannot work on a fixed build, whose commands differ. A rerun repeats the search, which is
+deterministic: gates are taken in path order, not arrival order.
