@@ -46,7 +46,7 @@ public final class LocalTestbed implements Testbed {
     traffic = new HttpTraffic(startup, threads, () -> run);
     router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
     stepper = new Stepper(pool, waits, () -> run);
-    pool.setGatePort(
+    pool.start(
         LoopbackServer.startServer(
             threads, new AgentListener(pool, waits, startup, router, () -> run)));
   }

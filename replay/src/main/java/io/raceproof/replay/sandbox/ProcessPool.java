@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -21,6 +23,8 @@ import java.util.stream.Collectors;
 public final class ProcessPool {
   /** The memory reserved for a process that has not started yet. */
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
+
+  private static final long MEMORY_CHECK_SECONDS = 3;
 
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
@@ -37,8 +41,16 @@ public final class ProcessPool {
     memoryLimitBytes = settings.memoryLimitBytes();
   }
 
-  synchronized void setGatePort(int gatePort) {
+  /** Must precede the first launch. Starts the periodic check of the memory limit. */
+  synchronized void start(int gatePort) {
     this.gatePort = gatePort;
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "memory-limit"))
+            .scheduleWithFixedDelay(
+                this::enforceMemoryLimit,
+                MEMORY_CHECK_SECONDS,
+                MEMORY_CHECK_SECONDS,
+                TimeUnit.SECONDS);
   }
 
   /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
@@ -100,7 +112,7 @@ public final class ProcessPool {
   }
 
   /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
-  public synchronized void enforceMemoryLimit() {
+  private synchronized void enforceMemoryLimit() {
     if (!evictProcesses(0)) {
       processes.values().stream()
           .max(Comparator.comparingLong(ProcessPool::readResidentBytes))

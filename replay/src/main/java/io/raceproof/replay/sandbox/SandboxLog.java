@@ -2,11 +2,15 @@ package io.raceproof.replay.sandbox;
 
 import java.time.Instant;
 
-/** Copies service output and agent messages to standard error if {@link #VARIABLE} is set. */
+/**
+ * Diagnostics on standard error. With {@link #VARIABLE} set to {@code runs} a sandbox prints each
+ * run; with any other value also service output and agent messages.
+ */
 public final class SandboxLog {
   public static final String VARIABLE = "RACEPROOF_SANDBOX_LOG";
 
-  private static final boolean ENABLED = System.getenv(VARIABLE) != null;
+  private static final boolean ENABLED =
+      !System.getenv().getOrDefault(VARIABLE, "runs").equals("runs");
 
   private SandboxLog() {}
 

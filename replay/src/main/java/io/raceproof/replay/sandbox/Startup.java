@@ -81,7 +81,7 @@ final class Startup {
     }
     switch (wait.getKind()) {
       case COMMAND, DELIVERY, JOB_ENTRY -> waits.releaseWait(wait);
-      case SLEEP, TIMEOUT, BACKGROUND_SLEEP, DELAYED_JOB -> scheduleRelease(wait);
+      case SLEEP, TIMEOUT, DELAYED_JOB -> scheduleRelease(wait);
       case PERIODIC_JOB -> {
         if (wait.getDuration().isZero()) {
           waits.releaseWait(wait);

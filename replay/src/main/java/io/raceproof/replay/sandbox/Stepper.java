@@ -30,6 +30,7 @@ final class Stepper {
   private static final Duration MAX_LOOP_INTERVAL = Duration.ofDays(1);
 
   private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
+  private static final Duration MAX_PAUSE_IN_JOB = Duration.ofMinutes(1);
   private static final int MAX_DRAIN_ROUNDS = 200;
 
   private final QuiescenceDetector detector = new QuiescenceDetector();
@@ -112,8 +113,7 @@ final class Stepper {
         wait ->
             readyProcesses.contains(wait.process())
                 && (wait.getKind() == Wait.Kind.COMMAND
-                    || (wait.getKind() == Wait.Kind.SLEEP
-                        && wait.getDuration().compareTo(MAX_LOOP_INTERVAL) <= 0)));
+                    || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)));
   }
 
   /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */
@@ -169,8 +169,9 @@ final class Stepper {
     pool.listAssignedProcesses().forEach(ServiceProcess::requireAlive);
   }
 
-  private static boolean isLoopSleep(Wait wait, Duration maxDuration) {
-    return wait.getKind() == Wait.Kind.BACKGROUND_SLEEP
+  private boolean isLoopSleep(Wait wait, Duration maxDuration) {
+    return wait.getKind() == Wait.Kind.SLEEP
+        && !currentRun.get().containsTrace(wait.getTraceId())
         && wait.getDuration().compareTo(maxDuration) <= 0;
   }
 }

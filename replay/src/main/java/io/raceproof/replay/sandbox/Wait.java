@@ -21,8 +21,7 @@ record Wait(
     JOB_ENTRY,
     SLEEP,
     TIMEOUT,
-    /** A sleep outside any trace, such as between a loop's iterations. */
-    BACKGROUND_SLEEP,
+
     DELAYED_JOB,
     PERIODIC_JOB
   }
@@ -38,7 +37,7 @@ record Wait(
       return gate.event().operation().protocol() == Protocol.JOB ? Kind.JOB_ENTRY : Kind.DELIVERY;
     }
     return switch (getTimer().kind()) {
-      case SLEEP -> getTimer().traceId() == 0 ? Kind.BACKGROUND_SLEEP : Kind.SLEEP;
+      case SLEEP -> Kind.SLEEP;
       case TIMEOUT -> Kind.TIMEOUT;
       case DELAYED_JOB -> Kind.DELAYED_JOB;
       case PERIODIC_JOB -> Kind.PERIODIC_JOB;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The worker's end of one confined host JVM. One thread sends requests; any thread may call {@link
@@ -32,9 +33,12 @@ final class HostProcess implements AutoCloseable {
   private static final Set<String> INHERITED_VARIABLES =
       Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
 
+  /** An isolated sandbox has its own, empty one. The short path suits Unix sockets. */
+  private static final String PRIVATE_DIRECTORY = "/run";
+
   private final Map<String, ServiceEntry> catalog;
   private final Instant startTime = Instant.now();
-  private final Path scratchDirectory;
+  private final @Nullable Path temporaryDirectory;
   private final Process process;
   private final JsonPipe pipe;
   private volatile Set<String> warmServices = Set.of();
@@ -42,8 +46,8 @@ final class HostProcess implements AutoCloseable {
 
   HostProcess(SandboxOptions options, Map<String, ServiceEntry> catalog) throws IOException {
     this.catalog = catalog;
-    scratchDirectory =
-        Files.createTempDirectory(Files.createDirectories(options.workDirectory()), "sandbox-");
+    boolean isolated = options.isolation() != Isolation.NONE;
+    temporaryDirectory = isolated ? null : Files.createTempDirectory("raceproof-");
     List<Path> classPath = splitPathList(System.getProperty("java.class.path"));
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -59,8 +63,8 @@ final class HostProcess implements AutoCloseable {
         new TestbedSettings(
             catalog,
             options.agentJar().toString(),
-            scratchDirectory.toString(),
-            options.isolation() != Isolation.NONE,
+            temporaryDirectory == null ? PRIVATE_DIRECTORY : temporaryDirectory.toString(),
+            isolated,
             options.getSlotMemoryBytes()));
   }
 
@@ -89,7 +93,10 @@ final class HostProcess implements AutoCloseable {
   @Override
   public synchronized void close() {
     ProcessTrees.killTree(process);
-    try (Stream<Path> paths = Files.walk(scratchDirectory)) {
+    if (temporaryDirectory == null) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(temporaryDirectory)) {
       paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
     } catch (IOException | UncheckedIOException alreadyDeleted) {
       // An earlier call removed the directory.

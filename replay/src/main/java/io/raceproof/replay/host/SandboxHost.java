@@ -1,0 +1,134 @@
+package io.raceproof.replay.host;
+
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.proof.Prover;
+import io.raceproof.replay.sandbox.LocalTestbed;
+import io.raceproof.replay.sandbox.ProcessPool;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.SandboxLog;
+import io.raceproof.replay.sandbox.ServiceCheck;
+import io.raceproof.replay.sandbox.StoreRelocation;
+import io.raceproof.replay.sandbox.TestbedSettings;
+import io.raceproof.replay.store.StoreEnvironment;
+import io.raceproof.replay.store.StoreSet;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JVM inside a sandbox, which holds the replay engine and starts the services and private
+ * stores. It reads {@link TestbedSettings} and then {@link HostRequest}s from standard input,
+ * serves them on its main thread, and exits with all its descendants as soon as that input ends.
+ */
+public final class SandboxHost {
+  private static final int MAX_RELOCATION_COUNT = 32;
+
+  private final StoreSet stores;
+  private final LocalTestbed testbed;
+
+  private SandboxHost(TestbedSettings settings) throws IOException {
+    stores =
+        new StoreSet(
+            new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
+    testbed = new LocalTestbed(settings, stores);
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    JsonPipe pipe = new JsonPipe(System.in, new FileOutputStream(FileDescriptor.out));
+    System.setOut(System.err);
+    if (System.getenv(SandboxLog.VARIABLE) != null) {
+      System.setProperty("org.slf4j.simpleLogger.log.io.raceproof.replay", "debug");
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
+    Thread.currentThread().setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
+    TestbedSettings settings = pipe.readMessage(TestbedSettings.class);
+    BlockingQueue<HostRequest> requests = new LinkedBlockingQueue<>();
+    Thread reader = new Thread(() -> readRequests(pipe, requests), "host-requests");
+    reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
+    reader.start();
+    SandboxHost host = new SandboxHost(settings);
+    while (true) {
+      pipe.writeMessage(host.serveRequest(requests.take()));
+    }
+  }
+
+  private HostReply serveRequest(HostRequest request) {
+    if (request instanceof HostRequest.ProveCandidate prove) {
+      return createReply(
+          replayCandidate(
+              prove.candidate(),
+              candidate ->
+                  new Prover(testbed, stores, prove.declarations()).proveCandidate(candidate)),
+          null);
+    }
+    if (request instanceof HostRequest.RerunBundle rerun) {
+      Bundle bundle = rerun.bundle();
+      return createReply(
+          replayCandidate(
+              bundle.candidate(),
+              candidate ->
+                  new Prover(testbed, stores, rerun.declarations())
+                      .rerunBundle(new Bundle(bundle.finding(), candidate, bundle.proof()))),
+          null);
+    }
+    return createReply(null, testbed.checkService(((HostRequest.CheckService) request).service()));
+  }
+
+  private Verdict replayCandidate(Candidate recorded, Function<Candidate, Verdict> replay) {
+    Candidate candidate = recorded;
+    for (int relocationCount = 0; relocationCount <= MAX_RELOCATION_COUNT; relocationCount++) {
+      try {
+        stores.startStores(candidate.traces()).forEach(testbed.getRouter()::addRoute);
+        return replay.apply(candidate);
+      } catch (StoreRelocation relocation) {
+        try {
+          candidate = relocation.applyTo(candidate);
+        } catch (SandboxException e) {
+          return e.toVerdict();
+        }
+      } catch (SandboxException e) {
+        return e.toVerdict();
+      } catch (IOException | UncheckedIOException e) {
+        return new Verdict.Inconclusive(
+            "a private store failed: " + e.getMessage(), "run `raceproof doctor`");
+      }
+    }
+    return new Verdict.Inconclusive(
+        "the catalog's services reach one recorded store at several addresses",
+        "give every service the same address for that store");
+  }
+
+  private HostReply createReply(@Nullable Verdict verdict, @Nullable ServiceCheck check) {
+    ProcessPool pool = testbed.getProcessPool();
+    return new HostReply(verdict, check, pool.listWarmServices(), pool.listBuildPaths());
+  }
+
+  private static void readRequests(JsonPipe pipe, BlockingQueue<HostRequest> requests) {
+    try {
+      while (true) {
+        requests.add(pipe.readMessage(HostRequest.class));
+      }
+    } catch (IOException workerExited) {
+      System.exit(0);
+    }
+  }
+
+  private static void exitWithFailure(Thread thread, Throwable failure) {
+    System.getLogger(SandboxHost.class.getName())
+        .log(System.Logger.Level.ERROR, "sandbox thread " + thread.getName() + " failed", failure);
+    System.exit(1);
+  }
+
+  /** In a PID namespace the kernel does this too. */
+  private static void killDescendants() {
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+  }
+}
