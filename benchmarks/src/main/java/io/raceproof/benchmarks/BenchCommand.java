@@ -1,0 +1,41 @@
+package io.raceproof.benchmarks;
+
+import io.raceproof.benchmarks.clocks.ClocksCommand;
+import io.raceproof.benchmarks.hotkey.HotKeyCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/bench}. A subcommand exits with 1 on a wrong answer. */
+@Command(
+    name = "bench",
+    description = "Runs a benchmark and checks its answers.",
+    subcommands = {
+      HotKeyCommand.class,
+      ClocksCommand.class,
+    })
+public final class BenchCommand {
+  @Option(
+      names = "--help",
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  private BenchCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new BenchCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(
+                (exception, command, parsed) -> {
+                  if (!(exception instanceof IllegalArgumentException)) {
+                    throw exception;
+                  }
+                  command.getErr().println("bench: " + exception.getMessage());
+                  return CommandLine.ExitCode.USAGE;
+                })
+            .execute(arguments));
+  }
+}
