@@ -59,6 +59,8 @@ public record RaftSettings(
       RaftServerConfigKeys.Log.setCorruptionPolicy(
           properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     }
+    // This also enables the snapshot at shutdown. RaftNode triggers the others by log size.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     return properties;

@@ -92,12 +92,16 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(request);
-    return RequestVoteReplyProto.parseFrom(
-        sendRequest(
-            request.getServerRequest(),
-            PeerMethod.REQUEST_VOTE,
-            request.toByteArray(),
-            REQUEST_TIMEOUT));
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            sendRequest(
+                request.getServerRequest(),
+                PeerMethod.REQUEST_VOTE,
+                request.toByteArray(),
+                REQUEST_TIMEOUT));
+    // Ratis ignores the vote of a peer that reports an empty log, so the only surviving log could
+    // never win. The peer's gate has already made that vote safe.
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override
