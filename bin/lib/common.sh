@@ -46,6 +46,31 @@ require_redis() {
   command -v valkey-server >/dev/null || require_program redis-server redis-server redis-server
 }
 
+# require_sql_server postgresql|mariadb|mysql: puts the server and its client on PATH.
+require_sql_server() {
+  case ${1,,} in
+    postgresql)
+      if ! command -v initdb >/dev/null && ! compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null; then
+        install_program initdb postgresql postgresql || true
+      fi
+      PATH=$PATH:$(compgen -G '/usr/lib/postgresql/*/bin' | sort -V | tail -n 1 || echo /usr/bin)
+      require_program initdb postgresql postgresql
+      ;;
+    mariadb)
+      PATH=$PATH:/usr/sbin
+      require_program mariadbd mariadb-server-core mariadb-server
+      require_program mariadb mariadb-client-core mariadb-client
+      ;;
+    mysql)
+      # Debian's mysqld is MariaDB.
+      PATH=$RACEPROOF_TOOLS/bin:$PATH:/usr/sbin
+      [[ $(mysqld --version 2>/dev/null || echo MariaDB) != *MariaDB* ]] ||
+        { install_conda_package mysql-server && install_conda_package mysql-client; } >&2 ||
+        exit_with_error "MySQL is not on PATH; install the conda-forge packages mysql-server and mysql-client"
+      ;;
+  esac
+}
+
 # build_modules MODULE...: packages the modules unless no source file changed since their last
 # build. Does nothing in a release archive, which has no pom.xml, or if RACEPROOF_SKIP_BUILD is set.
 build_modules() {

@@ -31,6 +31,7 @@ public final class FleetCommand {
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new FleetCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler(
                 (exception, command, parsed) -> {
                   boolean isBadInput = exception instanceof IllegalArgumentException;

@@ -4,6 +4,8 @@ import com.woodvale.harness.FreePorts;
 import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.HostList;
 import com.woodvale.plan.Topology;
+import com.woodvale.sql.SqlEngine;
+import com.woodvale.sql.SqlLibrary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,9 +104,27 @@ final class PlanOptions {
           "Two services with a lost update, a double charge, an oversell and their twins.")
   boolean isDemo;
 
+  @Option(
+      names = "--sql",
+      paramLabel = "ENGINE",
+      description = "Run the SQL rows instead, on postgresql, mariadb or mysql.")
+  @Nullable SqlEngine sqlEngine;
+
+  @Option(
+      names = "--sql-library",
+      paramLabel = "LIBRARY",
+      description = "jdbc, jdbc_template, mybatis or hibernate. Default: varies with the flow.")
+  @Nullable SqlLibrary sqlLibrary;
+
   /** On one host, {@code extraPortCount} ports after the fleet's own are free too. */
   Topology buildTopology(List<String> hosts, int extraPortCount) {
     int hostCount = HostList.expandRanges(hosts).size();
+    if (sqlEngine == null ? sqlLibrary != null : !hosts.equals(HostList.LOOPBACK)) {
+      throw new IllegalArgumentException(
+          sqlEngine == null
+              ? "--sql-library needs --sql"
+              : "--sql runs only on loopback, but --hosts is " + hosts);
+    }
     int services = Objects.requireNonNullElse(serviceCount, isDemo ? 2 : 40);
     int localProcesses =
         Math.max(
@@ -129,7 +149,8 @@ final class PlanOptions {
             isDemo && flows.isEmpty() ? DEMO_FLOWS : flows,
             twinCopyCount,
             hasHotRows,
-            isPlain || isDemo);
+            isPlain || isDemo,
+            sqlEngine == null ? null : new FleetSpec.Sql(sqlEngine, sqlLibrary));
     int firstPort =
         basePort != null
             ? basePort

@@ -5,6 +5,7 @@ import com.woodvale.host.HostEnvironment;
 import com.woodvale.plan.FlowGenerator;
 import com.woodvale.plan.Topology;
 import com.woodvale.scenario.MessageScenarios;
+import com.woodvale.sql.SqlEngine;
 import com.woodvale.util.Address;
 import com.woodvale.util.Json;
 import java.nio.file.Path;
@@ -20,7 +21,10 @@ import java.util.TreeMap;
  */
 record Catalog(
     Map<String, Service> services, List<Dependency> dependencies, List<Invariant> invariants) {
-  record Service(List<String> command, Map<String, String> env, int port) {}
+  static final String SCHEMA_FILE_NAME = "schema.sql";
+
+  record Service(
+      List<String> command, Map<String, String> env, int port, Map<String, String> databases) {}
 
   record Dependency(String match, String kind, boolean repeatable) {}
 
@@ -63,7 +67,12 @@ record Catalog(
     environment.put(HostEnvironment.FLEET, Json.format(topology.spec()));
     environment.put(HostEnvironment.PROCESS_INDEX, Integer.toString(processIndex));
     return new Service(
-        buildJavaCommand("-jar", build.getJarFile().toString()), environment, address.port());
+        buildJavaCommand("-jar", build.getJarFile().toString()),
+        environment,
+        address.port(),
+        topology.spec().selection().sql() == null
+            ? Map.of()
+            : Map.of(SqlEngine.DATABASE, SCHEMA_FILE_NAME));
   }
 
   static Map<String, String> buildListenerEnvironment(Topology topology, Address address) {

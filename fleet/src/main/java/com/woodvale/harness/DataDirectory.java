@@ -42,6 +42,14 @@ public record DataDirectory(Path root) {
           "--data-dir " + root + " already holds a fleet; use a new directory");
     }
     Json.writeFile(getSpecFile(), topology.spec());
+    FleetSpec.Sql sql = topology.spec().selection().sql();
+    if (sql != null) {
+      Files.write(
+          root.resolve(Catalog.SCHEMA_FILE_NAME),
+          DatabaseServer.listSchemaStatements(topology, sql.engine()).stream()
+              .map(statement -> statement + ";")
+              .toList());
+    }
     for (Build build : Build.values()) {
       Json.writeFile(getCatalogFile(build), Catalog.build(topology, build));
     }

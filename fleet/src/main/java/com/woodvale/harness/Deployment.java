@@ -2,6 +2,7 @@ package com.woodvale.harness;
 
 import com.woodvale.gateway.GatewayPaths;
 import com.woodvale.host.GatewayMain;
+import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.Topology;
 import com.woodvale.util.Address;
 import com.woodvale.util.Document;
@@ -64,6 +65,10 @@ public final class Deployment {
           Catalog.buildListenerEnvironment(topology, gateway));
     }
     topology.redisShards().forEach(this::waitUntilListening);
+    FleetSpec.Sql sql = topology.spec().selection().sql();
+    if (sql != null) {
+      DatabaseServer.startServer(topology, sql.engine(), processes);
+    }
     List<Address> listeners = new ArrayList<>(topology.gateways());
     for (int processIndex = 0;
         processIndex < topology.spec().size().processCount();

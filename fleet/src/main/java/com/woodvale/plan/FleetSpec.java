@@ -5,7 +5,10 @@ import static com.woodvale.util.Ranges.requireInRange;
 import com.woodvale.platform.Traits;
 import com.woodvale.scenario.Variant;
 import com.woodvale.scenario.Variants;
+import com.woodvale.sql.SqlEngine;
+import com.woodvale.sql.SqlLibrary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that determines a fleet. Each process derives the same topology and flows from it.
@@ -48,8 +51,9 @@ public record FleetSpec(
       requireInRange("--gateways", gatewayCount, 1, 10_000);
     }
 
+    /** Includes a port for the SQL database. */
     public int countListeners() {
-      return instanceCount + redisShardCount + gatewayCount;
+      return instanceCount + redisShardCount + gatewayCount + 1;
     }
   }
 
@@ -58,21 +62,35 @@ public record FleetSpec(
    *
    * @param flows scenario names or {@code scenario/variant} names
    * @param plain whether every flow has {@link Traits#PLAIN} and every trial is contended
+   * @param sql the database; null for a fleet that has only Redis
    */
   public record Selection(
-      List<Integer> rows, List<String> flows, int twinCopyCount, boolean hotRows, boolean plain) {
+      List<Integer> rows,
+      List<String> flows,
+      int twinCopyCount,
+      boolean hotRows,
+      boolean plain,
+      @Nullable Sql sql) {
     public Selection {
       requireInRange("--twin-copies", twinCopyCount, 0, 6);
+      List<Variant> variants = listVariants(sql);
       for (int row : rows) {
         requireInRange(
-            "--rows", row, 0, Variants.ALL.get(Variants.ALL.size() - 1).scenario().row());
+            "--rows",
+            row,
+            variants.get(0).scenario().row(),
+            variants.get(variants.size() - 1).scenario().row());
       }
       for (String flow : flows) {
-        if (Variants.ALL.stream().noneMatch(variant -> hasName(variant, flow))) {
+        if (variants.stream().noneMatch(variant -> hasName(variant, flow))) {
           throw new IllegalArgumentException(
               "--flows names the unknown flow '" + flow + "'; see bin/fleet list");
         }
       }
+    }
+
+    static List<Variant> listVariants(@Nullable Sql sql) {
+      return sql == null ? Variants.ALL : Variants.SQL;
     }
 
     /** Returns the number of flows that run {@code variant}. */
@@ -96,4 +114,7 @@ public record FleetSpec(
       return variant.name().equals(name) || variant.scenario().name().equals(name);
     }
   }
+
+  /** A null {@code library} varies with the flow. */
+  public record Sql(SqlEngine engine, @Nullable SqlLibrary library) {}
 }

@@ -4,17 +4,38 @@ import com.woodvale.platform.Discovery;
 import com.woodvale.platform.Shop;
 import com.woodvale.platform.Traits;
 import com.woodvale.scenario.Variant;
+import com.woodvale.sql.SqlDatabase;
+import com.woodvale.sql.SqlEngine;
+import com.woodvale.sql.SqlLibrary;
 import com.woodvale.store.Redis;
+import com.woodvale.util.Address;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One deployed copy of a variant.
  *
  * @param namespace the word that is in all of this flow's paths and keys, and in no other flow's
  * @param rarity one trial in this many is contended
+ * @param sql null for a flow that uses only Redis
  */
 public record Flow(
-    Variant variant, String namespace, Traits traits, int rarity, Discovery discovery) {
+    Variant variant,
+    String namespace,
+    Traits traits,
+    int rarity,
+    Discovery discovery,
+    @Nullable SqlAccess sql) {
   public Shop createShop(Redis redis) {
-    return new Shop(namespace, traits, discovery, redis);
+    return new Shop(
+        namespace,
+        traits,
+        discovery,
+        redis,
+        sql == null
+            ? null
+            : SqlDatabase.getDatabase(sql.engine, sql.address)
+                .createRepository(sql.library, namespace));
   }
+
+  public record SqlAccess(SqlEngine engine, Address address, SqlLibrary library) {}
 }

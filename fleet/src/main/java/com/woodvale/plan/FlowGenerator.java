@@ -1,9 +1,11 @@
 package com.woodvale.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.woodvale.platform.Discovery;
 import com.woodvale.platform.Traits;
 import com.woodvale.scenario.Variant;
-import com.woodvale.scenario.Variants;
+import com.woodvale.sql.SqlLibrary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class FlowGenerator {
   private static final List<Integer> RARITIES = List.of(1, 2, 4, 10);
+  private static final List<SqlLibrary> SQL_LIBRARIES = List.of(SqlLibrary.values());
 
   private FlowGenerator() {}
 
@@ -22,9 +25,10 @@ public final class FlowGenerator {
   public static List<Flow> generateFlows(Topology topology) {
     FleetSpec spec = topology.spec();
     List<String> namespaces = Names.shuffleNamespaces(spec.seed());
+    List<Variant> variants = FleetSpec.Selection.listVariants(spec.selection().sql());
     List<Flow> flows = new ArrayList<>();
-    for (int variantIndex = 0; variantIndex < Variants.ALL.size(); variantIndex++) {
-      Variant variant = Variants.ALL.get(variantIndex);
+    for (int variantIndex = 0; variantIndex < variants.size(); variantIndex++) {
+      Variant variant = variants.get(variantIndex);
       int[] backCandidates =
           IntStream.range(0, spec.size().serviceCount())
               .filter(index -> satisfiesPlacement(topology, index, variant.placement()))
@@ -35,7 +39,7 @@ public final class FlowGenerator {
             generateFlow(
                 topology,
                 variant,
-                namespaces.get(copyIndex * Variants.ALL.size() + variantIndex),
+                namespaces.get(copyIndex * variants.size() + variantIndex),
                 backCandidates));
       }
     }
@@ -56,15 +60,25 @@ public final class FlowGenerator {
     Discovery discovery =
         new StaticDiscovery(
             topology, frontIndex, backIndex, random.nextInt(spec.size().serviceCount()));
+    FleetSpec.Sql sql = spec.selection().sql();
+    Flow.SqlAccess access =
+        sql == null
+            ? null
+            : new Flow.SqlAccess(
+                sql.engine(),
+                topology.getDatabaseAddress(),
+                requireNonNullElse(
+                    sql.library(), SQL_LIBRARIES.get(random.nextInt(SQL_LIBRARIES.size()))));
     if (spec.selection().plain() || variant.scenario().row() == 0) {
-      return new Flow(variant, namespace, Traits.PLAIN, 1, discovery);
+      return new Flow(variant, namespace, Traits.PLAIN, 1, discovery, access);
     }
     return new Flow(
         variant,
         namespace,
         Traits.generate(random),
         RARITIES.get(random.nextInt(RARITIES.size())),
-        discovery);
+        discovery,
+        access);
   }
 
   private static boolean satisfiesPlacement(

@@ -62,6 +62,10 @@ public final class Topology {
     return gateways;
   }
 
+  public Address getDatabaseAddress() {
+    return getSlotAddress(size.countListeners() - 1);
+  }
+
   public String getServiceName(int serviceIndex) {
     return Names.getServiceName(serviceIndex);
   }

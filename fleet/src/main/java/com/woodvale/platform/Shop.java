@@ -2,6 +2,7 @@ package com.woodvale.platform;
 
 import static java.util.Objects.requireNonNull;
 
+import com.woodvale.sql.Repository;
 import com.woodvale.store.Key;
 import com.woodvale.store.Redis;
 import com.woodvale.store.RedisCommand;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The platform as one flow's service code sees it: keys, store, queue and clients. Thread-safe. */
 public final class Shop {
@@ -24,10 +26,17 @@ public final class Shop {
   private final String namespace;
   private final Traits traits;
   private final Redis redis;
+  private final @Nullable Repository repository;
   private final ServiceClient services;
   private final GatewayClient gateway;
 
-  public Shop(String namespace, Traits traits, Discovery discovery, Redis redis) {
+  public Shop(
+      String namespace,
+      Traits traits,
+      Discovery discovery,
+      Redis redis,
+      @Nullable Repository repository) {
+    this.repository = repository;
     this.namespace = namespace;
     this.traits = traits;
     this.redis = redis;
@@ -41,6 +50,10 @@ public final class Shop {
 
   public Redis redis() {
     return redis;
+  }
+
+  public Repository repository() {
+    return requireNonNull(repository, "this flow has no SQL database");
   }
 
   public ServiceClient services() {

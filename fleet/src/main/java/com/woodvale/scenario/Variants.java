@@ -21,12 +21,15 @@ public final class Variants {
           .sorted(Comparator.comparingInt(variant -> variant.scenario().row()))
           .toList();
 
+  /** The variants that run instead of {@link #ALL} in a fleet with a SQL database. */
+  public static final List<Variant> SQL = SqlScenarios.defineVariants();
+
   private Variants() {}
 
   /** Returns the twin that replaces {@code variant} in the fixed build, or a twin itself. */
   public static Variant findFix(Variant variant) {
     return variant.isBug()
-        ? ALL.stream()
+        ? Stream.concat(ALL.stream(), SQL.stream())
             .filter(twin -> twin.name().equals(variant.fixName()))
             .findFirst()
             .orElseThrow()

@@ -1,0 +1,46 @@
+package com.woodvale.sql;
+
+import com.woodvale.util.Address;
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hibernate.SessionFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A process's connection pool for the fleet's database. Thread-safe. */
+public final class SqlDatabase {
+  private static final int MAX_POOL_SIZE = 32;
+  private static final Map<Address, SqlDatabase> DATABASES = new ConcurrentHashMap<>();
+  private final SqlEngine engine;
+  private final HikariDataSource pool;
+  private @Nullable SessionFactory sessionFactory;
+
+  private SqlDatabase(SqlEngine engine, Address address) {
+    this.engine = engine;
+    HikariConfig config = new HikariConfig();
+    config.setJdbcUrl(engine.formatUrl(address, SqlEngine.DATABASE));
+    config.setUsername(SqlEngine.USER);
+    config.setMinimumIdle(4);
+    config.setMaximumPoolSize(MAX_POOL_SIZE);
+    pool = new HikariDataSource(config);
+  }
+
+  public static SqlDatabase getDatabase(SqlEngine engine, Address address) {
+    return DATABASES.computeIfAbsent(address, unused -> new SqlDatabase(engine, address));
+  }
+
+  public synchronized Repository createRepository(SqlLibrary library, String namespace) {
+    return switch (library) {
+      case JDBC -> new Repository(new JdbcClient(pool, namespace), engine);
+      case JDBC_TEMPLATE -> new Repository(new JdbcTemplateClient(pool, namespace), engine);
+      case MYBATIS -> new Repository(new MybatisClient(pool, namespace), engine);
+      case HIBERNATE -> {
+        if (sessionFactory == null) {
+          sessionFactory = HibernateClient.createFactory(pool);
+        }
+        yield new EntityRepository(new HibernateClient(sessionFactory, namespace), engine);
+      }
+    };
+  }
+}
