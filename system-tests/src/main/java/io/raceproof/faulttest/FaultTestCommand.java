@@ -1,0 +1,264 @@
+package io.raceproof.faulttest;
+
+import io.raceproof.faulttest.check.PromiseChecker;
+import io.raceproof.faulttest.check.Summary;
+import io.raceproof.faulttest.check.Violation;
+import io.raceproof.faulttest.cluster.Endpoints;
+import io.raceproof.faulttest.cluster.TestCluster;
+import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.load.Clients;
+import io.raceproof.faulttest.load.RaceDriver;
+import io.raceproof.faulttest.scenario.Deployment;
+import io.raceproof.faulttest.scenario.DestroyedCollector;
+import io.raceproof.faulttest.scenario.FaultKind;
+import io.raceproof.faulttest.scenario.Overload;
+import io.raceproof.faulttest.scenario.Progress;
+import io.raceproof.faulttest.scenario.RandomFaults;
+import io.raceproof.faulttest.scenario.Scenario;
+import io.raceproof.faulttest.scenario.WithheldBatches;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.io.Directories;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.rpc.Polling;
+import io.raceproof.server.security.Credentials;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line of {@code bin/fault-test}. */
+@Command(
+    name = "fault-test",
+    sortOptions = false,
+    showDefaultValues = true,
+    description =
+        "Runs a real cluster under load and faults, records what its clients send and get back, and checks that record against each promise. Exits 1 on a violation.")
+public final class FaultTestCommand implements Callable<Integer> {
+  private static final int EXIT_VIOLATION = 1;
+  private static final int EXIT_USAGE = 2;
+  private static final int EXIT_FAILURE = 3;
+
+  enum ScenarioName {
+    RANDOM,
+    DESTROY,
+    WITHHOLD,
+    OVERLOAD
+  }
+
+  @Option(names = "--seconds", paramLabel = "S", description = "How long faults are injected.")
+  int seconds = 120;
+
+  @Option(names = "--seed", paramLabel = "K", description = "Selects the faults.")
+  long seed = 1;
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  ScenarioName scenarioName = ScenarioName.RANDOM;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Limits the random scenario to some of ${COMPLETION-CANDIDATES}.")
+  List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(names = "--collectors", paramLabel = "N", description = "From 3 to 32.")
+  int collectorCount = 3;
+
+  @Option(names = "--events-per-second", paramLabel = "N", description = "The background load.")
+  int eventsPerSecond = 10_000;
+
+  @Option(
+      names = "--settle-seconds",
+      paramLabel = "S",
+      description = "How long the cluster may take to catch up at the end.")
+  long settleSeconds = RaceDriver.PROMISED_REPORT_TIME.toSeconds();
+
+  @Option(names = "--node-option", paramLabel = "OPTION", description = "Passed to every node.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "A new directory for the logs and the history. Default: a temporary one, kept only after a violation.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Loads and checks the running cluster with these collectors, whose faults you inject yourself. Needs --credentials.")
+  List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The credentials of the cluster on --hosts.")
+  @Nullable Path credentialsDirectory;
+
+  @Option(names = "--check", paramLabel = "FILE", description = "Only checks a saved history.json.")
+  @Nullable Path historyFile;
+
+  @Option(names = "--json", description = "Prints one JSON object.")
+  boolean json;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  boolean helpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new FaultTestCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(
+                (exception, commandLine, parsed) -> {
+                  boolean badInput =
+                      exception instanceof IllegalArgumentException
+                          || exception instanceof FormatException;
+                  System.err.println(
+                      "fault-test: " + (badInput ? exception.getMessage() : exception));
+                  return badInput ? EXIT_USAGE : EXIT_FAILURE;
+                })
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    validateOptions();
+    if (historyFile != null) {
+      return printSummary(
+          Json.decodeValue(Files.readAllBytes(historyFile), History.class), List.of());
+    }
+    Path directory =
+        (dataDirectory == null
+                ? Files.createTempDirectory("fault-test")
+                : Files.createDirectories(dataDirectory))
+            .toRealPath();
+    Progress.printLine("logs and history go to " + directory);
+    List<Violation> scenarioViolations = new ArrayList<>();
+    History history =
+        credentialsDirectory == null
+            ? recordLocalCluster(directory, scenarioViolations)
+            : recordRemoteCluster(new Credentials(credentialsDirectory));
+    Files.write(directory.resolve("history.json"), Json.encodeValue(history));
+    int exitStatus = printSummary(history, scenarioViolations);
+    if (exitStatus == 0 && dataDirectory == null) {
+      Directories.deleteTree(directory);
+    }
+    return exitStatus;
+  }
+
+  private void validateOptions() {
+    if (seconds < 1 || settleSeconds < 1 || eventsPerSecond < 0) {
+      throw new IllegalArgumentException(
+          "--seconds and --settle-seconds must be positive, and --events-per-second must not be negative");
+    }
+    if (collectorCount < 3 || collectorCount > 32) {
+      throw new IllegalArgumentException(
+          "--collectors must be from 3 to 32, but is " + collectorCount);
+    }
+    if (hosts.isEmpty() != (credentialsDirectory == null)) {
+      throw new IllegalArgumentException("--hosts and --credentials must be given together");
+    }
+    if (historyFile != null && !Files.isRegularFile(historyFile)) {
+      throw new IllegalArgumentException("--check " + historyFile + " is not a file");
+    }
+    if (dataDirectory != null && Files.exists(dataDirectory)) {
+      throw new IllegalArgumentException("--data-dir " + dataDirectory + " already exists");
+    }
+  }
+
+  private History recordLocalCluster(Path directory, List<Violation> scenarioViolations)
+      throws IOException {
+    Path configurationFile = directory.resolve("raceproof.json");
+    RaceDriver.writeConfiguration(configurationFile);
+    try (TestCluster cluster =
+        new TestCluster(
+            directory,
+            collectorCount,
+            Stream.concat(nodeOptions.stream(), Stream.of("--config=" + configurationFile))
+                .toList())) {
+      if (!cluster.superviseUntilReady(Duration.ofMinutes(3))) {
+        throw new IOException("the cluster did not start; see its logs in " + directory);
+      }
+      try (Clients clients = Clients.connectTo(cluster.getEndpoints(), seed);
+          RaceDriver races =
+              new RaceDriver(directory, clients.proxy().listAddresses(), clients.recorder())) {
+        Random random = new Random(Hashing.combineHashes(seed, seed + 1));
+        clients.startTraffic(RaceDriver.INSTANCE_COUNT, eventsPerSecond);
+        scenarioViolations.addAll(
+            createScenario().runScenario(new Deployment(cluster, clients, races, random)));
+        awaitSettling(clients);
+        new ReportRerunner(clients, configurationFile).rerunReports(random);
+        return clients.recorder().takeSnapshot();
+      }
+    }
+  }
+
+  private History recordRemoteCluster(Credentials credentials) throws IOException {
+    try (Clients clients = Clients.connectTo(new Endpoints(hosts, credentials), seed)) {
+      clients.startTraffic(0, eventsPerSecond);
+      Progress.printLine("sending load for " + seconds + " s");
+      Polling.sleepMillis(1000L * seconds);
+      awaitSettling(clients);
+      return clients.recorder().takeSnapshot();
+    }
+  }
+
+  private Scenario createScenario() {
+    return switch (scenarioName) {
+      case RANDOM -> new RandomFaults(faultKinds, Duration.ofSeconds(seconds));
+      case DESTROY -> new DestroyedCollector();
+      case WITHHOLD -> new WithheldBatches();
+      case OVERLOAD -> new Overload(Duration.ofSeconds(seconds));
+    };
+  }
+
+  private void awaitSettling(Clients clients) throws IOException {
+    clients.load().stopTraffic();
+    Progress.printLine("waiting for the cluster to catch up");
+    Polling.waitUntil(
+        Duration.ofSeconds(settleSeconds),
+        () -> {
+          Polling.sleepMillis(3000);
+          History history = clients.recorder().takeSnapshot();
+          return history.finalFindings().stream()
+                  .noneMatch(finding -> finding.state() == FindingState.PENDING)
+              && PromiseChecker.findViolations(history).stream()
+                  .noneMatch(violation -> violation.rule().isEventual());
+        });
+  }
+
+  private int printSummary(History history, List<Violation> scenarioViolations) {
+    Summary summary =
+        Summary.summarizeHistory(
+            history,
+            Stream.concat(
+                    PromiseChecker.findViolations(history).stream(), scenarioViolations.stream())
+                .toList());
+    System.out.println(
+        json
+            ? new String(Json.encodeValue(summary), StandardCharsets.UTF_8)
+            : summary.formatText());
+    return summary.violations().isEmpty() ? 0 : EXIT_VIOLATION;
+  }
+}

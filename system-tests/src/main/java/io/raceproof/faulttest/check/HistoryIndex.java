@@ -1,0 +1,194 @@
+package io.raceproof.faulttest.check;
+
+import io.raceproof.faulttest.history.ConflictKeys;
+import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.Micros;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.status.EmitterStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Answers what became of each conflict's events, from the clients' record alone. Immutable. */
+public final class HistoryIndex {
+  private static final long WINDOW_DEADLINE_MICROS = 15 * Micros.SECOND;
+
+  /** A batch that arrives this close to a deadline may count as timely or as late. */
+  private static final long TOLERANCE_MICROS = Micros.SECOND;
+
+  private final History history;
+  private final Map<Long, List<History.SentBatch>> batchesByEmitter;
+  private final Map<String, List<SentAccess>> accessesByKey = new HashMap<>();
+  private final Map<String, List<History.Observation>> observationsByKey = new HashMap<>();
+  private final List<Gap> gaps;
+
+  /** For each emitter and seal, when the last batch up to that seal was acknowledged. */
+  private final List<NavigableMap<Long, Long>> sealAcknowledgements = new ArrayList<>();
+
+  /** One access of a conflict, and its batch. */
+  record SentAccess(long startMicros, History.SentBatch batch) {
+    boolean isLate() {
+      return batch.forwardedMicros() > getWindowDeadline(startMicros) + TOLERANCE_MICROS;
+    }
+  }
+
+  public HistoryIndex(History history) {
+    this.history = history;
+    batchesByEmitter =
+        history.batches().stream()
+            .sorted(Comparator.comparingLong(batch -> batch.header().id().sequence()))
+            .collect(Collectors.groupingBy(batch -> batch.origin().emitterId()));
+    gaps = history.batches().stream().flatMap(batch -> batch.header().gaps().stream()).toList();
+    history
+        .batches()
+        .forEach(
+            batch ->
+                batch
+                    .accesses()
+                    .forEach(
+                        access ->
+                            accessesByKey
+                                .computeIfAbsent(access.key(), unused -> new ArrayList<>())
+                                .add(new SentAccess(access.startMicros(), batch))));
+    history
+        .observations()
+        .forEach(
+            observation ->
+                ConflictKeys.findKey(observation.finding())
+                    .ifPresent(
+                        key ->
+                            observationsByKey
+                                .computeIfAbsent(key, unused -> new ArrayList<>())
+                                .add(observation)));
+    for (List<History.SentBatch> batches : batchesByEmitter.values()) {
+      NavigableMap<Long, Long> acknowledgements = new TreeMap<>();
+      long latestMicros = 0;
+      for (int sequence = 0;
+          sequence < batches.size() && batches.get(sequence).header().id().sequence() == sequence;
+          sequence++) {
+        Seal seal = batches.get(sequence).header().seal();
+        latestMicros = Math.max(latestMicros, batches.get(sequence).acknowledgedMicros());
+        acknowledgements.putIfAbsent(
+            seal.last() ? Long.MAX_VALUE : seal.throughMicros(), latestMicros);
+      }
+      sealAcknowledgements.add(acknowledgements);
+    }
+  }
+
+  History getHistory() {
+    return history;
+  }
+
+  Map<Long, List<History.SentBatch>> getBatchesByEmitter() {
+    return batchesByEmitter;
+  }
+
+  /**
+   * Whether every emitter's batches around {@code conflict} were acknowledged in time, without
+   * gaps.
+   */
+  public boolean isTimely(History.Conflict conflict) {
+    long fromMicros = conflict.startMicros() - 2 * Micros.SECOND;
+    long throughMicros = conflict.endMicros() + 2 * Micros.SECOND;
+    return gaps.stream()
+            .noneMatch(gap -> gap.startMicros() <= throughMicros && gap.endMicros() >= fromMicros)
+        && sealAcknowledgements.stream()
+            .map(acknowledgements -> acknowledgements.ceilingEntry(throughMicros))
+            .allMatch(
+                seal ->
+                    seal != null
+                        && seal.getValue()
+                            <= getWindowDeadline(conflict.startMicros()) - TOLERANCE_MICROS);
+  }
+
+  List<SentAccess> listAccesses(History.Conflict conflict) {
+    return accessesByKey.getOrDefault(conflict.key(), List.of()).stream()
+        .filter(
+            access ->
+                access.startMicros >= conflict.startMicros() - TOLERANCE_MICROS
+                    && access.startMicros <= conflict.endMicros() + TOLERANCE_MICROS)
+        .toList();
+  }
+
+  /** Whether no emitter sampled out or dropped an access of {@code conflict}. */
+  boolean wasSentWhole(History.Conflict conflict) {
+    return listAccesses(conflict).size() >= History.Conflict.ACCESS_COUNT;
+  }
+
+  /** Whether an access of {@code conflict} never reached a collector, or reached it late. */
+  public boolean isIncomplete(History.Conflict conflict) {
+    return !wasSentWhole(conflict) || listAccesses(conflict).stream().anyMatch(SentAccess::isLate);
+  }
+
+  /**
+   * Returns the findings seen on the conflict's key from its start until the key's next conflict.
+   */
+  List<History.Observation> listObservations(History.Conflict conflict) {
+    long nextMicros =
+        conflict.kind() == History.Conflict.Kind.PROBE
+            ? Long.MAX_VALUE
+            : history.conflicts().stream()
+                .filter(
+                    other ->
+                        other.key().equals(conflict.key())
+                            && other.startMicros() > conflict.startMicros())
+                .mapToLong(History.Conflict::startMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    return observationsByKey.getOrDefault(conflict.key(), List.of()).stream()
+        .filter(
+            observation ->
+                observation.micros() >= conflict.startMicros() && observation.micros() < nextMicros)
+        .toList();
+  }
+
+  /** Returns the time from the conflict's end until the API showed its report. */
+  public Optional<Duration> findReportTime(History.Conflict conflict) {
+    return listObservations(conflict).stream()
+        .filter(observation -> observation.finding().state() == FindingState.CONFIRMED)
+        .findFirst()
+        .map(
+            observation -> Duration.ofMillis((observation.micros() - conflict.endMicros()) / 1000));
+  }
+
+  static String describeBatch(History.SentBatch batch) {
+    return "batch "
+        + batch.header().id().sequence()
+        + " of "
+        + batch.origin().instanceId()
+        + " ("
+        + EmitterStatus.formatId(batch.origin().emitterId())
+        + ")";
+  }
+
+  /** Names a time, and the latest fault that had started shortly after it. */
+  String describeTime(long micros) {
+    return Micros.formatTime(micros)
+        + history.faults().stream()
+            .filter(fault -> fault.startMicros() <= micros + 3 * Micros.SECOND)
+            .reduce((earlier, later) -> later)
+            .map(
+                fault ->
+                    String.format(
+                        Locale.ROOT,
+                        " (%+.1f s from %s %s)",
+                        (micros - fault.startMicros()) / 1e6,
+                        fault.kind(),
+                        fault.detail()))
+            .orElse("");
+  }
+
+  private static long getWindowDeadline(long micros) {
+    return (micros / Micros.SECOND + 1) * Micros.SECOND + WINDOW_DEADLINE_MICROS;
+  }
+}

@@ -1,0 +1,151 @@
+package io.raceproof.faulttest.history;
+
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.protocol.status.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * All that the clients of one test sent and got back: the whole input of the checks. Times are
+ * microseconds since the epoch, on the clock of the machine that ran the clients.
+ *
+ * @param emissions what the synthetic services handed to their emitters
+ * @param observations each state in which a finding was seen, in time order
+ * @param finalFindings the findings after all faults were undone and the cluster had settled
+ */
+public record History(
+    List<Fault> faults,
+    List<SentBatch> batches,
+    List<Emission> emissions,
+    List<Conflict> conflicts,
+    List<Request> requests,
+    List<Observation> observations,
+    List<Finding> finalFindings,
+    List<StatusSample> statusSamples,
+    List<CopyCount> copyCounts,
+    List<Rerun> reruns) {
+
+  /** One injected fault. {@code recovered} is whether all nodes became ready again. */
+  public record Fault(
+      String kind,
+      String detail,
+      long startMicros,
+      long undoneMicros,
+      long endMicros,
+      boolean recovered) {}
+
+  /** A count of events that started in one second. */
+  public record SecondCount(long epochSecond, long eventCount) {}
+
+  /**
+   * One batch that an emitter sent.
+   *
+   * @param accesses its accesses to the keys of conflicts
+   * @param forwardedMicros when a collector could first have received it; {@link Long#MAX_VALUE}
+   *     for never
+   * @param acknowledgedMicros when a collector first acknowledged it; {@link Long#MAX_VALUE} for
+   *     never
+   */
+  public record SentBatch(
+      BatchHeader header,
+      Origin origin,
+      int byteCount,
+      List<SecondCount> counts,
+      List<KeyAccess> accesses,
+      long forwardedMicros,
+      long acknowledgedMicros) {
+    public boolean isAcknowledged() {
+      return acknowledgedMicros != Long.MAX_VALUE;
+    }
+
+    /** Counts the decoded events, whatever the header says. */
+    public long countEvents() {
+      return counts.stream().mapToLong(SecondCount::eventCount).sum();
+    }
+
+    SentBatch withEarliestTimes(long forwarded, long acknowledged) {
+      return new SentBatch(
+          header,
+          origin,
+          byteCount,
+          counts,
+          accesses,
+          Math.min(forwardedMicros, forwarded),
+          Math.min(acknowledgedMicros, acknowledged));
+    }
+  }
+
+  public record KeyAccess(String key, long startMicros) {}
+
+  public record Emission(long emitterId, SecondCount count) {}
+
+  /**
+   * Two overlapping requests that read and write {@code key}, which no other conflict uses.
+   *
+   * @param deadline how soon the conflict must be decided
+   */
+  public record Conflict(
+      Kind kind, String key, long startMicros, long endMicros, Duration deadline) {
+    /** Two reads, two writes, and a third request's read between them. */
+    public static final int ACCESS_COUNT = 5;
+
+    /** What the cluster must conclude. */
+    public enum Kind {
+      /**
+       * Synthetic events of a lost update. No service can replay them, so they must yield a finding
+       * but no report.
+       */
+      PROBE,
+      /** Real requests that lost an update. */
+      HARMFUL,
+      /** Real requests to racy code that need no report of their own: a repetition, or no loss. */
+      RACY,
+      /** Real requests to correct code. */
+      CORRECT
+    }
+  }
+
+  /** One request to a real service. {@code status} is 0 if no response came. */
+  public record Request(String path, long startMicros, long endMicros, int status) {}
+
+  /** The first time that the API showed {@code finding} in its state and with its reason. */
+  public record Observation(long micros, Finding finding) {}
+
+  /** The checked parts of one answer of the status API, which arrived at {@code micros}. */
+  public record StatusSample(
+      long micros,
+      EventCounts events,
+      Map<String, EventCounts> eventsByEmitter,
+      int partitionCount,
+      List<CollectorStatus.WindowSecond> windows) {
+    public static StatusSample of(long micros, ClusterStatus status) {
+      return new StatusSample(
+          micros,
+          status.events(),
+          status.emitters().stream()
+              .collect(Collectors.toMap(EmitterStatus::id, EmitterStatus::events)),
+          status.nodes().stream().mapToInt(NodeStatus::partitionCount).sum(),
+          status.windows().recentSeconds());
+    }
+  }
+
+  /** On how many disks an acknowledged batch was after all nodes had lost power. */
+  public record CopyCount(BatchId batch, int diskCount) {}
+
+  /**
+   * The rerun of an exported report.
+   *
+   * @param mismatchCount the events by which the bundle's two racing traces differ from what was
+   *     sent
+   */
+  public record Rerun(String findingId, int exitStatus, int scheduleLength, int mismatchCount) {}
+}

@@ -1,0 +1,202 @@
+package io.raceproof.faulttest.load;
+
+import io.raceproof.faulttest.cluster.Endpoints;
+import io.raceproof.faulttest.history.Recorder;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.wire.Frame;
+import io.raceproof.server.security.TokenKind;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * Stands between all emitters and all collectors, and records each batch and acknowledgement.
+ * Thread-safe, with two threads for each connection.
+ *
+ * <p>It acknowledges an intercepted batch itself, so that the emitter goes on. The history counts
+ * only a collector's acknowledgement.
+ */
+public final class RecordingProxy implements Closeable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  private final Endpoints endpoints;
+  private final Recorder recorder;
+  private final EmitterFaults faults;
+  private final SSLSocketFactory tlsSockets;
+  private final String token;
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  public RecordingProxy(Endpoints endpoints, Recorder recorder, EmitterFaults faults)
+      throws IOException {
+    this.endpoints = endpoints;
+    this.recorder = recorder;
+    this.faults = faults;
+    tlsSockets = endpoints.credentials().createClientContext().getSocketFactory();
+    token = endpoints.credentials().readToken(TokenKind.EMITTER);
+    for (String host : endpoints.collectorHosts()) {
+      int collectorIndex = listeners.size();
+      ServerSocket listener = new ServerSocket(0, 0, findLocalAddress(host));
+      listeners.add(listener);
+      threads.execute(() -> acceptConnections(listener, collectorIndex));
+    }
+  }
+
+  /** Returns the addresses that emitters use in place of the collectors'. */
+  public List<String> listAddresses() {
+    return listeners.stream()
+        .map(listener -> listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort())
+        .toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+    threads.shutdownNow();
+  }
+
+  /**
+   * An emitter opens its liveness port on the address that it connects from, which collectors must
+   * reach.
+   */
+  private static InetAddress findLocalAddress(String host) throws IOException {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(new InetSocketAddress(host, Endpoints.DATA_PORT));
+      return socket.getLocalAddress();
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener, int collectorIndex) {
+    try {
+      while (true) {
+        Socket accepted = listener.accept();
+        threads.execute(() -> serveConnection(accepted, collectorIndex));
+      }
+    } catch (IOException closed) {
+      // The proxy was closed.
+    }
+  }
+
+  private void serveConnection(Socket accepted, int collectorIndex) {
+    String host = endpoints.collectorHosts().get(collectorIndex);
+    try (accepted;
+        Socket transport = new Socket()) {
+      // The proxy adds the token, so it serves only this machine.
+      if (accepted.getInetAddress().equals(accepted.getLocalAddress())) {
+        transport.connect(new InetSocketAddress(host, Endpoints.DATA_PORT), CONNECT_TIMEOUT_MILLIS);
+        Relay relay =
+            new Relay(
+                new FrameSocket(accepted, accepted),
+                new FrameSocket(
+                    tlsSockets.createSocket(transport, host, Endpoints.DATA_PORT, true), transport),
+                collectorIndex);
+        threads.execute(relay::relayReplies);
+        relay.relayRequests();
+      }
+    } catch (IOException disconnected) {
+      // The emitter sees the closed connection and fails over.
+    }
+  }
+
+  private final class Relay {
+    private final FrameSocket emitter;
+    private final FrameSocket collector;
+    private final int collectorIndex;
+    private final Map<Long, Batch> emitterBatches = new ConcurrentHashMap<>();
+    private final Map<Long, Batch> interceptedBatches = new ConcurrentHashMap<>();
+
+    Relay(FrameSocket emitter, FrameSocket collector, int collectorIndex) {
+      this.emitter = emitter;
+      this.collector = collector;
+      this.collectorIndex = collectorIndex;
+    }
+
+    void relayRequests() throws IOException {
+      Frame first = emitter.readFrame();
+      for (; !(first instanceof Frame.Hello); first = emitter.readFrame()) {
+        collector.writeFrame(first);
+      }
+      Frame.Hello hello = (Frame.Hello) first;
+      Origin origin = hello.origin();
+      for (Frame frame = new Frame.Hello(origin, hello.startMicros(), hello.probePort(), token);
+          !faults.isDisconnected(origin);
+          frame = emitter.readFrame()) {
+        if (frame instanceof Frame.BatchData data) {
+          relayBatch(origin, Batch.decode(data.batch()));
+        } else {
+          collector.writeFrame(frame);
+        }
+      }
+    }
+
+    private void relayBatch(Origin origin, Batch batch) throws IOException {
+      BatchId id = batch.header().id();
+      if (!recorder.hasBatch(id)) {
+        List<Event> events = batch.decodeEvents();
+        recorder.addBatch(origin, batch, events);
+        if (faults.interceptBatch(batch, events)) {
+          emitter.writeFrame(new Frame.Ack(id.sequence()));
+          return;
+        }
+      }
+      forwardBatch(batch, emitterBatches);
+      for (Batch due : faults.takeDueBatches(id.emitterId())) {
+        forwardBatch(due, interceptedBatches);
+      }
+    }
+
+    private void forwardBatch(Batch batch, Map<Long, Batch> unanswered) throws IOException {
+      unanswered.put(batch.header().id().sequence(), batch);
+      recorder.markForwarded(batch.header().id());
+      collector.writeFrame(new Frame.BatchData(batch.bytes()));
+    }
+
+    void relayReplies() {
+      try (emitter;
+          collector) {
+        while (true) {
+          Frame frame = collector.readFrame();
+          if (frame instanceof Frame.Ack ack) {
+            relayAcknowledgement(ack);
+          } else if (frame instanceof Frame.Welcome) {
+            // The collectors' own addresses would lead the emitter around the proxy.
+            emitter.writeFrame(new Frame.Welcome(List.of()));
+          } else {
+            emitter.writeFrame(frame);
+          }
+        }
+      } catch (IOException disconnected) {
+        // The emitter sees the closed connection and fails over.
+      }
+    }
+
+    private void relayAcknowledgement(Frame.Ack ack) throws IOException {
+      Batch intercepted = interceptedBatches.remove(ack.sequence());
+      if (intercepted != null) {
+        recorder.markAcknowledged(intercepted, collectorIndex);
+        faults.markDelivered(intercepted);
+      }
+      Batch batch = emitterBatches.remove(ack.sequence());
+      if (batch != null) {
+        recorder.markAcknowledged(batch, collectorIndex);
+        emitter.writeFrame(ack);
+      }
+    }
+  }
+}

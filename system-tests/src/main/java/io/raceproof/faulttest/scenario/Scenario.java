@@ -1,0 +1,11 @@
+package io.raceproof.faulttest.scenario;
+
+import io.raceproof.faulttest.check.Violation;
+import java.io.IOException;
+import java.util.List;
+
+/** A sequence of races and faults. */
+public interface Scenario {
+  /** Runs under synthetic load, and returns the violations of the scenario's own targets. */
+  List<Violation> runScenario(Deployment deployment) throws IOException;
+}

@@ -1,0 +1,73 @@
+package io.raceproof.faulttest.service;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.raceproof.server.rpc.Polling;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.UnifiedJedis;
+
+/** The real service of the fault test: {@code /OPERATION/KEY/AMOUNT} on balances in Redis. */
+public final class AccountService {
+  /** Longer than a batch interval, so that one request's events span several batches. */
+  private static final long PROCESSING_MILLIS = 400;
+
+  private final UnifiedJedis redis;
+
+  private AccountService(UnifiedJedis redis) {
+    this.redis = redis;
+  }
+
+  /** Takes the listening port and Redis's port. */
+  public static void main(String[] arguments) throws IOException {
+    AccountService service =
+        new AccountService(
+            RedisClient.create(new HostAndPort("127.0.0.1", Integer.parseInt(arguments[1]))));
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0])),
+            0);
+    server.setExecutor(Executors.newCachedThreadPool());
+    server.createContext("/", service::handleRequest);
+    server.start();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String[] segments = exchange.getRequestURI().getPath().split("/", -1);
+      String key = segments[2];
+      long balance =
+          switch (segments[1]) {
+            case "rewrite" -> depositByRewrite(key, Long.parseLong(segments[3]));
+            case "increment" -> depositByIncrement(key, Long.parseLong(segments[3]));
+            default -> readBalance(key);
+          };
+      byte[] body = Long.toString(balance).getBytes(StandardCharsets.UTF_8);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private long depositByRewrite(String key, long amount) throws IOException {
+    long balance = readBalance(key) + amount;
+    Polling.sleepMillis(PROCESSING_MILLIS);
+    redis.set(key, Long.toString(balance));
+    return balance;
+  }
+
+  private long depositByIncrement(String key, long amount) throws IOException {
+    long balance = readBalance(key);
+    Polling.sleepMillis(PROCESSING_MILLIS);
+    return balance < 0 ? balance : redis.incrBy(key, amount);
+  }
+
+  private long readBalance(String key) {
+    return Long.parseLong(Objects.requireNonNullElse(redis.get(key), "0"));
+  }
+}

@@ -1,0 +1,209 @@
+package io.raceproof.faulttest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.faulttest.check.Violation.Rule;
+import io.raceproof.faulttest.history.ConflictKeys;
+import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.Micros;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Starts from the history of one correctly reported race, and breaks one promise at a time. */
+class PromiseCheckerTest {
+  private static final String KEY = ConflictKeys.formatAccountKey(0);
+  private static final Origin ORIGIN = new Origin(7, "accounts", "accounts-0", "build");
+  private static final BatchId BATCH_ID = new BatchId(7, 0);
+  private static final long RACE_SECOND = 1000;
+
+  private final List<History.Observation> observations = new ArrayList<>();
+  private History.Conflict.Kind kind = History.Conflict.Kind.HARMFUL;
+  private long arrivalMicros = toMicros(4);
+  private int sentAccessCount = History.Conflict.ACCESS_COUNT;
+  private long emittedCount = 10;
+  private EventCounts ledger = new EventCounts(10, 0, 10, 0, 10, 0, 0, 0);
+  private List<CollectorStatus.WindowSecond> windows = List.of();
+  private int diskCount = 2;
+  private int rerunExitStatus = 1;
+  private int responseStatus = 200;
+
+  @Test
+  void acceptsReportedRace() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void rejectsAcknowledgedRaceWithoutFinding() {
+    assertThat(findBrokenRules()).containsExactly(Rule.ACKNOWLEDGED_EVENTS_ARE_ANALYZED);
+  }
+
+  @Test
+  void rejectsIncompleteFindingForTimelyRace() {
+    observeFinding(20, FindingState.INCOMPLETE, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.TIMELY_CONFLICTS_ARE_DECIDED);
+  }
+
+  @Test
+  void rejectsReportAfterDeadline() {
+    observeFinding(302, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.RACES_ARE_REPORTED_IN_TIME);
+  }
+
+  @Test
+  void rejectsReportOfCorrectOrUnreplayableCode() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    kind = History.Conflict.Kind.CORRECT;
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_PROVEN_RACES_ARE_REPORTED);
+    kind = History.Conflict.Kind.PROBE;
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_PROVEN_RACES_ARE_REPORTED);
+  }
+
+  @Test
+  void rejectsWithdrawnReport() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    observeFinding(9, FindingState.PENDING, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.REPORTS_PERSIST);
+  }
+
+  @Test
+  void rejectsReportDespiteLateBatch() {
+    arrivalMicros = toMicros(22);
+    observeFinding(8, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).contains(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+  }
+
+  @Test
+  void requiresEmitterAndRangeOfLateBatch() {
+    arrivalMicros = toMicros(22);
+    observeFinding(17, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 3 to 4");
+    assertThat(findBrokenRules()).containsExactly(Rule.LATE_BATCHES_ARE_NAMED);
+    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 0 to 1");
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void rejectsCompleteWindowWithoutItsBatch() {
+    arrivalMicros = toMicros(22);
+    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 0 to 1");
+    windows = List.of(new CollectorStatus.WindowSecond(RACE_SECOND, 256, 0));
+    assertThat(findBrokenRules()).containsExactly(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+  }
+
+  @Test
+  void rejectsSilentLoss() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    emittedCount++;
+    assertThat(findBrokenRules()).containsExactly(Rule.LOSSES_ARE_DECLARED);
+  }
+
+  @Test
+  void rejectsRaceThatAgentDidNotRecord() {
+    sentAccessCount = 0;
+    assertThat(findBrokenRules()).containsExactly(Rule.LOSSES_ARE_DECLARED);
+  }
+
+  @Test
+  void rejectsLedgerThatCountsBatchTwice() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    ledger = new EventCounts(20, 0, 20, 0, 20, 0, 0, 0);
+    assertThat(findBrokenRules())
+        .containsExactly(Rule.LEDGER_BALANCES, Rule.LEDGER_MATCHES_CLIENTS);
+  }
+
+  @Test
+  void rejectsSingleCopyFailedRerunAndFailedRequest() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    diskCount = 1;
+    rerunExitStatus = 0;
+    responseStatus = 500;
+    assertThat(findBrokenRules())
+        .containsExactly(
+            Rule.ACKNOWLEDGED_BATCHES_HAVE_TWO_COPIES, Rule.REPORTS_RERUN, Rule.REQUESTS_SUCCEED);
+  }
+
+  private void observeFinding(int delaySeconds, FindingState state, String reason) {
+    observations.add(
+        new History.Observation(
+            toMicros(delaySeconds),
+            new Finding(
+                "rp-1",
+                state,
+                reason,
+                null,
+                null,
+                "",
+                List.of(KEY),
+                List.of(),
+                List.of(),
+                1,
+                Instant.EPOCH,
+                null)));
+  }
+
+  private List<Rule> findBrokenRules() {
+    BatchHeader header =
+        new BatchHeader(
+            BATCH_ID,
+            10,
+            0,
+            toMicros(4),
+            new Seal(toMicros(4), List.of(), false),
+            List.of(),
+            new EmitterLedger(10, 0, 10, 0, 0, 0),
+            List.of());
+    History.SentBatch batch =
+        new History.SentBatch(
+            header,
+            ORIGIN,
+            500,
+            List.of(new History.SecondCount(RACE_SECOND, 10)),
+            Collections.nCopies(sentAccessCount, new History.KeyAccess(KEY, toMicros(0))),
+            arrivalMicros,
+            arrivalMicros);
+    History.StatusSample sample =
+        new History.StatusSample(
+            toMicros(400), ledger, Map.of(EmitterStatus.formatId(7), ledger), 256, windows);
+    History history =
+        new History(
+            List.of(),
+            List.of(batch),
+            List.of(new History.Emission(7, new History.SecondCount(RACE_SECOND, emittedCount))),
+            List.of(
+                new History.Conflict(kind, KEY, toMicros(0), toMicros(1), Duration.ofMinutes(5))),
+            List.of(new History.Request("/read", toMicros(0), toMicros(1), responseStatus)),
+            observations,
+            observations.stream()
+                .skip(Math.max(0, observations.size() - 1))
+                .map(History.Observation::finding)
+                .toList(),
+            List.of(sample),
+            List.of(new History.CopyCount(BATCH_ID, diskCount)),
+            List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)));
+    return PromiseChecker.findViolations(Json.decodeValue(Json.encodeValue(history), History.class))
+        .stream()
+        .map(Violation::rule)
+        .distinct()
+        .toList();
+  }
+
+  private static long toMicros(int secondsAfterRace) {
+    return (RACE_SECOND + secondsAfterRace) * Micros.SECOND;
+  }
+}
