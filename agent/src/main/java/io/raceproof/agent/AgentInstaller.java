@@ -1,5 +1,6 @@
 package io.raceproof.agent;
 
+import io.raceproof.agent.callsite.CallSiteTransformer;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.Hooks;
 import io.raceproof.agent.record.RecordBackend;
@@ -53,6 +54,7 @@ public final class AgentInstaller {
       hooks.add(0, ReplayBackend.HOOK);
     }
     Weaver.install(instrumentation, agentJar, hooks, AgentRuntime.getBackend());
+    instrumentation.addTransformer(new CallSiteTransformer(AgentRuntime.getBackend()));
   }
 
   /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */

@@ -30,9 +30,9 @@ public final class Activation implements AutoCloseable {
    * One pass of a loop.
    *
    * @param trace null if {@code task} was handed over through a queue
-   * @param implicit whether the trace is a job that an operation outside any trace started
+   * @param job null unless an operation outside any trace started {@code trace}
    */
-  record Iteration(Task task, @Nullable RootTrace trace, boolean implicit) {}
+  record Iteration(Task task, @Nullable RootTrace trace, @Nullable ImplicitJob job) {}
 
   Activation(ThreadContext thread, @Nullable Activation outer, Kind kind, @Nullable Task task) {
     this.thread = thread;

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -10,6 +11,9 @@ import java.util.List;
 
 /** A delivery or job run: a trace whose root entry has no caller and no response. */
 public final class RootTrace {
+  static final String JOB_ENDPOINT_PREFIX = "JOB ";
+  private static final StepPath FIRST_STEP = StepPath.of(1);
+
   private final Entry entry;
   private final Operation operation;
   private final List<MessageLink> messages;
@@ -34,7 +38,7 @@ public final class RootTrace {
 
   static RootTrace startJob(String name) {
     return start(
-        "JOB " + name,
+        JOB_ENDPOINT_PREFIX + name,
         new Operation(Protocol.JOB, name, Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
         List.of());
   }
@@ -43,9 +47,16 @@ public final class RootTrace {
     return entry.getTask();
   }
 
-  /** Ends the root task and emits the entry. Idempotent. */
+  /** Ends the root task and emits the entry, except for a job that did nothing. Idempotent. */
   public void end(Completion completion) {
-    getTask().end();
+    boolean idleJob = getTask().isJob() && getTask().getNextStepPath().equals(FIRST_STEP);
+    if (!idleJob || AgentRuntime.getBackend().isReplay()) {
+      getTask().end();
+      emitEntry(completion);
+    }
+  }
+
+  void emitEntry(Completion completion) {
     entry.finish(withCompletion(operation, completion), List.of(), messages);
   }
 

@@ -22,6 +22,9 @@ public final class Task implements Joinable {
   /** Values past this count are not recorded; replay derives them. */
   private static final int MAX_VALUE_COUNT = 512;
 
+  /** A task that resubmits itself leaves its trace at this depth below the entry. */
+  private static final int MAX_FORK_DEPTH = 64;
+
   final EntryScope scope;
   final TaskClock clock;
   private final List<ConsumedValue> values = new ArrayList<>();
@@ -41,6 +44,11 @@ public final class Task implements Joinable {
   /** Returns the prefix of this task's steps and VALUES event. {@link #release} extends it. */
   public StepPath getPath() {
     return clock.getBranch();
+  }
+
+  /** Whether the task's entry is a job run. */
+  public boolean isJob() {
+    return scope.getSite().endpoint().startsWith(RootTrace.JOB_ENDPOINT_PREFIX);
   }
 
   public StepPath getEntryPath() {
@@ -100,6 +108,10 @@ public final class Task implements Joinable {
     }
   }
 
+  boolean canFork() {
+    return getPath().depth() - getEntryPath().depth() < MAX_FORK_DEPTH;
+  }
+
   /** Step 0 of a branch is reserved for an entry. */
   Task skipEntryStep() {
     clock.nextLabel();
@@ -122,7 +134,7 @@ public final class Task implements Joinable {
   }
 
   /** Records a clock or random value, and returns the value that the application must see. */
-  public long consumeValue(ConsumedValue.Source source, int callerHash, long realValue) {
+  long consumeValue(ConsumedValue.Source source, int callerHash, long realValue) {
     Backend backend = AgentRuntime.getBackend();
     long value =
         backend.isReplay() ? backend.supplyValue(this, source, callerHash, realValue) : realValue;

@@ -1,21 +1,16 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.util.WeakIdentityMap;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's stack of {@link Activation}s. Confined to that thread. */
 final class ThreadContext {
-  /** The tasks forked for started threads, which each thread claims on its first operation. */
-  static final WeakIdentityMap<Thread, Task> THREAD_TASKS = new WeakIdentityMap<>();
-
   private static final ThreadLocal<ThreadContext> CURRENT = new ThreadLocal<>();
 
   Activation top;
 
   private ThreadContext() {
-    top =
-        new Activation(
-            this, null, Activation.Kind.WORKER, THREAD_TASKS.get(Thread.currentThread()));
+    Task forked = Joins.find(Thread.currentThread()) instanceof Task task ? task : null;
+    top = new Activation(this, null, Activation.Kind.WORKER, forked);
   }
 
   static ThreadContext getCurrent() {

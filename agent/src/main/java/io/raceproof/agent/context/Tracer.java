@@ -4,6 +4,7 @@ import io.raceproof.agent.context.Activation.Iteration;
 import io.raceproof.agent.context.Activation.Kind;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the calling thread's current task. */
 public final class Tracer {
-  /** An implicit job whose loop never waits is split into traces of this duration. */
-  private static final long MAX_IMPLICIT_JOB_MICROS = 60_000_000;
-
   private Tracer() {}
 
   public static @Nullable Task getCurrentTask() {
@@ -33,10 +31,10 @@ public final class Tracer {
    */
   public static @Nullable Task getOrStartTask() {
     Activation top = ThreadContext.getCurrent().top;
-    if (top.iteration != null
-        && top.iteration.implicit()
-        && Step.readClock() - top.iteration.task().scope.traceStartMicros
-            > MAX_IMPLICIT_JOB_MICROS) {
+    Iteration iteration = top.iteration;
+    if (iteration != null
+        && iteration.job() != null
+        && !iteration.job().continuesAt(captureSite(iteration.task()))) {
       top.endIteration();
     }
     if (top.getTask() == null
@@ -44,11 +42,47 @@ public final class Tracer {
         && AgentRuntime.getBackend().isEnabled()) {
       String jobName = SiteCapture.findOutermostMethod();
       if (jobName != null) {
-        RootTrace job = RootTrace.startJob(jobName);
-        top.iteration = new Iteration(job.getTask(), job, true);
+        RootTrace trace = RootTrace.startJob(jobName);
+        ImplicitJob job = new ImplicitJob(trace);
+        job.continuesAt(captureSite(trace.getTask()));
+        top.iteration = new Iteration(trace.getTask(), trace, job);
       }
     }
     return top.getTask();
+  }
+
+  /** Forks the current task. Returns null outside any trace. */
+  public static @Nullable Task forkCurrentTask() {
+    Activation top = ThreadContext.getCurrent().top;
+    Task task = top.getTask();
+    // Start-up code is an implicit job, and what it starts outlives it.
+    boolean startingUp =
+        top.iteration != null
+            && top.iteration.job() != null
+            && Thread.currentThread().getName().equals("main");
+    if (task == null || startingUp || !task.canFork()) {
+      return null;
+    }
+    return task.fork();
+  }
+
+  /** Orders the current task, if any, after {@code work}. */
+  public static void join(Joinable work) {
+    Task joiner = getCurrentTask();
+    if (joiner != null) {
+      work.joinInto(joiner);
+    }
+  }
+
+  /** Passes a clock or random value through the current task, if any. */
+  public static long consumeValue(ConsumedValue.Source source, int callerHash, long realValue) {
+    Task task = getCurrentTask();
+    return task == null ? realValue : task.consumeValue(source, callerHash, realValue);
+  }
+
+  /** Ends the tasks of the calling thread, which is about to terminate. */
+  public static void endThread() {
+    ThreadContext.getCurrent().top.leaveTrace();
   }
 
   /** Returns the site of an operation that the calling thread performs for {@code task}. */
@@ -81,7 +115,7 @@ public final class Tracer {
     top.endIteration();
     if (AgentRuntime.getBackend().isEnabled()) {
       RootTrace delivery = RootTrace.start(endpoint, operation, messages);
-      top.iteration = new Iteration(delivery.getTask(), delivery, false);
+      top.iteration = new Iteration(delivery.getTask(), delivery, null);
     }
   }
 

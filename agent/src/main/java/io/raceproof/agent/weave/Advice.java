@@ -44,6 +44,21 @@ public final class Advice {
     boolean optional() default false;
   }
 
+  /**
+   * Runs before each call in the method's body to the instance method {@code call}, which has no
+   * parameters. The advice takes that call's receiver as {@link This} and returns the one to use.
+   */
+  @Target(ElementType.METHOD)
+  public @interface AtCall {
+    String[] type();
+
+    String[] method();
+
+    String call();
+
+    boolean optional() default false;
+  }
+
   /** The receiver. Not available before a constructor. */
   @Target(ElementType.PARAMETER)
   public @interface This {}

@@ -19,6 +19,7 @@ final class AdviceMethod {
     BEFORE,
     REPLACE_ARGUMENT,
     SKIP_BODY,
+    AT_CALL,
     AFTER
   }
 
@@ -42,6 +43,7 @@ final class AdviceMethod {
   final List<String> types;
   final boolean optional;
   final int replacedArgument;
+  final String calledMethod;
   final List<Binding> bindings = new ArrayList<>();
   private final List<String> methodPatterns;
 
@@ -53,7 +55,10 @@ final class AdviceMethod {
     methodPatterns = getValue(annotation, "method", List.of());
     optional = getValue(annotation, "optional", false);
     replacedArgument = getValue(annotation, "replaceArgument", -1);
-    if (getSimpleName(annotation).equals("After")) {
+    calledMethod = getValue(annotation, "call", "");
+    if (!calledMethod.isEmpty()) {
+      role = Role.AT_CALL;
+    } else if (getSimpleName(annotation).equals("After")) {
       role = Role.AFTER;
     } else if (replacedArgument >= 0) {
       role = Role.REPLACE_ARGUMENT;

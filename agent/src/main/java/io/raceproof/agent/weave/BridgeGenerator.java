@@ -77,6 +77,7 @@ final class BridgeGenerator {
         code.visitTypeInsn(Opcodes.CHECKCAST, type.getInternalName());
       }
       if (binding.source() == Source.RETURN
+          || advice.role == Role.AT_CALL
           || (advice.role == Role.REPLACE_ARGUMENT
               && binding.argumentIndex() == advice.replacedArgument)) {
         unchangedSlot = slot;

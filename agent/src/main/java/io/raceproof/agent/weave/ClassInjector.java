@@ -15,6 +15,10 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
 
 /** Reads the agent's class files and defines them in other class loaders. Thread-safe. */
 final class ClassInjector {
@@ -71,9 +75,39 @@ final class ClassInjector {
     return classFiles;
   }
 
+  /**
+   * Returns the name of a class's injected copy. It must not exist on the bootstrap class path,
+   * where HotSpot first tries to load the types in a lambda's signature.
+   */
+  static String getInjectedName(String internalName) {
+    return internalName.replace("io/raceproof/agent/", "io/raceproof/injected/");
+  }
+
+  /** Gives the class, and its references to its own package, their injected names. */
+  static byte[] renameForInjection(byte[] classFile) {
+    ClassReader reader = new ClassReader(classFile);
+    String directory =
+        reader.getClassName().substring(0, reader.getClassName().lastIndexOf('/') + 1);
+    Remapper remapper =
+        new Remapper(Opcodes.ASM9) {
+          @Override
+          public String map(String name) {
+            boolean inPackage =
+                name.startsWith(directory) && name.indexOf('/', directory.length()) < 0;
+            return inPackage ? getInjectedName(name) : name;
+          }
+        };
+    ClassWriter writer = new ClassWriter(0);
+    reader.accept(new ClassRemapper(writer, remapper), 0);
+    return writer.toByteArray();
+  }
+
   void injectPackage(String packageName, @Nullable ClassLoader loader)
       throws IOException, ReflectiveOperationException {
-    Map<String, byte[]> pending = readPackage(packageName, "");
+    Map<String, byte[]> pending = new LinkedHashMap<>();
+    for (Map.Entry<String, byte[]> original : readPackage(packageName, "").entrySet()) {
+      pending.put(getInjectedName(original.getKey()), renameForInjection(original.getValue()));
+    }
     for (String name : List.copyOf(pending.keySet())) {
       defineWithSupertypes(name, pending, loader);
     }
@@ -95,7 +129,6 @@ final class ClassInjector {
     }
   }
 
-  /** Supertypes come first, or {@code loader} would delegate them to the bootstrap loader. */
   private void defineWithSupertypes(
       String name, Map<String, byte[]> pending, @Nullable ClassLoader loader)
       throws ReflectiveOperationException {

@@ -31,7 +31,8 @@ final class InstalledHook {
     this.hook = hook;
     this.injector = injector;
     this.unwatched = unwatched;
-    bridgeName = hook.packageName().replace('.', '/') + "/GeneratedBridge" + id;
+    String name = hook.packageName().replace('.', '/') + "/GeneratedBridge" + id;
+    bridgeName = hook.injected() ? ClassInjector.getInjectedName(name) : name;
   }
 
   boolean isEnabled() {
@@ -61,6 +62,7 @@ final class InstalledHook {
       if (advice.isEmpty()) {
         return null;
       }
+      Weaver.checkAgentVisible(loader);
       byte[] woven = ClassWeaver.weaveClass(classFile, bridgeName, advice);
       defineBridge(loader);
       if (loader != null) {
@@ -115,7 +117,9 @@ final class InstalledHook {
     if (methods == null) {
       methods = new ArrayList<>();
       for (byte[] classFile : injector.readPackage(hook.packageName(), "Advice").values()) {
-        methods.addAll(AdviceMethod.readAll(classFile));
+        methods.addAll(
+            AdviceMethod.readAll(
+                hook.injected() ? ClassInjector.renameForInjection(classFile) : classFile));
       }
       adviceMethods = methods;
     }

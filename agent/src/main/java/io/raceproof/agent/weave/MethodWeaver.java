@@ -14,6 +14,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
@@ -52,6 +53,8 @@ final class MethodWeaver {
     for (AdviceMethod advice : adviceMethods) {
       if (advice.role == Role.AFTER) {
         afterAdvice.add(advice);
+      } else if (advice.role == Role.AT_CALL) {
+        replaceReceivers(advice);
       } else {
         generateBefore(advice);
       }
@@ -81,6 +84,18 @@ final class MethodWeaver {
       method.tryCatchBlocks.add(new TryCatchBlockNode(rangeStart, handler, handler, null));
       generateHandler(handler);
       method.instructions.add(fragment.instructions);
+    }
+  }
+
+  private void replaceReceivers(AdviceMethod advice) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call
+          && call.name.equals(advice.calledMethod)
+          && call.desc.startsWith("()")) {
+        invokeBridge(advice);
+        code.checkCast(Type.getObjectType(call.owner));
+        method.instructions.insertBefore(call, fragment.instructions);
+      }
     }
   }
 
@@ -200,6 +215,10 @@ final class MethodWeaver {
       }
       convertValue(actual, expected);
     }
+    invokeBridge(advice);
+  }
+
+  private void invokeBridge(AdviceMethod advice) {
     fragment.visitMethodInsn(
         Opcodes.INVOKESTATIC,
         bridgeName,

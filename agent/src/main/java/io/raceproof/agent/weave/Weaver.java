@@ -42,6 +42,11 @@ public final class Weaver implements ClassFileTransformer {
     instrumentation.retransformClasses(loadedTargets.toArray(new Class<?>[0]));
   }
 
+  /** Throws if {@code loader} hides the agent's classes, as module systems such as OSGi do. */
+  public static void checkAgentVisible(@Nullable ClassLoader loader) throws ClassNotFoundException {
+    Class.forName(BridgeSupport.class.getName(), false, loader);
+  }
+
   @Override
   public byte @Nullable [] transform(
       Module module,

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Event;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ import org.awaitility.core.ConditionTimeoutException;
 public final class InstrumentedJvm implements AutoCloseable {
   public static final Path AGENT_TARGET =
       Path.of(System.getProperty("raceproof.root"), "agent", "target");
+  private static final Path JAVA_HOME =
+      Path.of(System.getProperty("test.java.home", System.getProperty("java.home")));
   private static final Duration TIMEOUT =
       Duration.ofSeconds(Long.getLong("test.timeout.seconds", 120));
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -47,7 +50,7 @@ public final class InstrumentedJvm implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                System.getProperty("test.java.home", System.getProperty("java.home")) + "/bin/java",
+                JAVA_HOME.resolve("bin/java").toString(),
                 "-Xmx256m",
                 "-Xverify:all",
                 "-XX:+UseSerialGC",
@@ -69,6 +72,11 @@ public final class InstrumentedJvm implements AutoCloseable {
         new ArrayList<>(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     javaArguments.addAll(List.of(arguments));
     return new InstrumentedJvm(javaArguments);
+  }
+
+  public static boolean hasVirtualThreads() throws IOException {
+    return Files.readAllLines(JAVA_HOME.resolve("release")).stream()
+        .noneMatch(line -> line.matches("JAVA_VERSION=.(1\\d|20).*"));
   }
 
   public List<Event> getEvents() {
@@ -99,7 +107,12 @@ public final class InstrumentedJvm implements AutoCloseable {
 
   /** Returns all events, once they satisfy {@code condition}. */
   public List<Event> waitForEvents(Predicate<List<Event>> condition) {
-    waitUntil("the expected events", () -> condition.test(getEvents()));
+    waitUntil(
+        "the expected events",
+        () -> {
+          assertThat(getOutput()).doesNotContain("raceproof-agent: advice");
+          return condition.test(getEvents());
+        });
     return getEvents();
   }
 

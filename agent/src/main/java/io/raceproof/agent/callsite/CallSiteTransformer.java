@@ -1,0 +1,108 @@
+package io.raceproof.agent.callsite;
+
+import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.weave.UnwatchedCounter;
+import io.raceproof.agent.weave.Weaver;
+import io.raceproof.protocol.codec.Hashing;
+import java.lang.instrument.ClassFileTransformer;
+import java.security.ProtectionDomain;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * Rewrites calls in application classes, where advice on the callee would be bypassed by a JIT
+ * intrinsic or would also see the libraries' own calls. Thread-safe.
+ */
+public final class CallSiteTransformer implements ClassFileTransformer {
+  private static final int CONSTANT_CLASS_TAG = 7;
+
+  /** Libraries whose clock readings and random values become the application's data or checks. */
+  private static final String[] VALUE_LIBRARIES = {
+    "io.jsonwebtoken.",
+    "com.auth0.jwt.",
+    "com.nimbusds.jwt.",
+    "org.joda.time.DateTimeUtils",
+    "org.springframework.security.oauth2.jwt.",
+    "org.springframework.retry.",
+    "org.hibernate.id.",
+    "org.hibernate.generator.",
+    "org.apache.commons.lang3.Random",
+    "io.github.resilience4j.retry."
+  };
+
+  private final Replacements replacements = new Replacements();
+  private final UnwatchedCounter unwatched;
+
+  public CallSiteTransformer(UnwatchedCounter unwatched) {
+    this.unwatched = unwatched;
+  }
+
+  @Override
+  public byte @Nullable [] transform(
+      @Nullable ClassLoader loader,
+      @Nullable String internalName,
+      @Nullable Class<?> redefined,
+      @Nullable ProtectionDomain domain,
+      byte[] classFile) {
+    if (loader == null || internalName == null) {
+      return null;
+    }
+    String className = internalName.replace('/', '.');
+    if (CodeOwner.classifyName(className) != CodeOwner.APPLICATION
+        && !CodeOwner.hasPrefix(className, VALUE_LIBRARIES)) {
+      return null;
+    }
+    try {
+      ClassReader reader = new ClassReader(classFile);
+      if (!referencesOwner(reader)) {
+        return null;
+      }
+      Weaver.checkAgentVisible(loader);
+      return rewriteClass(reader, className);
+    } catch (ClassNotFoundException | RuntimeException failure) {
+      unwatched.countUnwatched("time-and-random", "cannot rewrite " + className);
+      return null;
+    }
+  }
+
+  private boolean referencesOwner(ClassReader reader) {
+    char[] buffer = new char[reader.getMaxStringLength()];
+    for (int index = 1; index < reader.getItemCount(); index++) {
+      int offset = reader.getItem(index);
+      if (offset > 0
+          && reader.readByte(offset - 1) == CONSTANT_CLASS_TAG
+          && replacements.isOwner(reader.readUTF8(offset, buffer))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private byte[] rewriteClass(ClassReader reader, String className) {
+    ClassWriter writer = new ClassWriter(reader, 0);
+    reader.accept(
+        new ClassVisitor(Opcodes.ASM9, writer) {
+          @Override
+          public MethodVisitor visitMethod(
+              int access,
+              String name,
+              String descriptor,
+              @Nullable String signature,
+              String @Nullable [] exceptions) {
+            // The number in lambda$handle$3 changes when another lambda is added.
+            String stableName =
+                name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
+            return new CallRewriter(
+                super.visitMethod(access, name, descriptor, signature, exceptions),
+                replacements,
+                (int) Hashing.hashText(className + "." + stableName));
+          }
+        },
+        0);
+    return writer.toByteArray();
+  }
+}

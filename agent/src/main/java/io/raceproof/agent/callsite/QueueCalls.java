@@ -1,0 +1,104 @@
+package io.raceproof.agent.callsite;
+
+import io.raceproof.agent.context.HandOffs;
+import io.raceproof.agent.context.Loops;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.util.WeakIdentityMap;
+import java.nio.Buffer;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the application's queue operations; see {@link Replacements}. An element put in a {@link
+ * BlockingQueue} carries a forked task to the worker that takes it.
+ */
+public final class QueueCalls {
+  private static final WeakIdentityMap<Object, HandOffs> HAND_OFFS = new WeakIdentityMap<>();
+
+  private QueueCalls() {}
+
+  private interface Insertion<X extends Exception> {
+    boolean insert() throws X;
+  }
+
+  public static <E> boolean add(Queue<E> queue, E element) {
+    return sendElement(queue, element, () -> queue.add(element));
+  }
+
+  public static <E> boolean offer(Queue<E> queue, E element) {
+    return sendElement(queue, element, () -> queue.offer(element));
+  }
+
+  public static <E> boolean offer(BlockingQueue<E> queue, E element, long timeout, TimeUnit unit)
+      throws InterruptedException {
+    return sendElement(queue, element, () -> queue.offer(element, timeout, unit));
+  }
+
+  public static <E> void put(BlockingQueue<E> queue, E element) throws InterruptedException {
+    sendElement(
+        queue,
+        element,
+        () -> {
+          queue.put(element);
+          return true;
+        });
+  }
+
+  public static <E> @Nullable E take(BlockingQueue<E> queue) throws InterruptedException {
+    beginWait(queue);
+    return receiveElement(queue, queue.take());
+  }
+
+  public static <E> @Nullable E poll(Queue<E> queue) {
+    beginWait(queue);
+    return receiveElement(queue, queue.poll());
+  }
+
+  public static <E> @Nullable E poll(BlockingQueue<E> queue, long timeout, TimeUnit unit)
+      throws InterruptedException {
+    beginWait(queue);
+    return receiveElement(queue, queue.poll(timeout, unit));
+  }
+
+  private static <X extends Exception> boolean sendElement(
+      Queue<?> queue, Object element, Insertion<X> insertion) throws X {
+    Task task = isWorkItem(queue, element) ? Tracer.forkCurrentTask() : null;
+    if (task == null) {
+      return insertion.insert();
+    }
+    HandOffs handOffs = HAND_OFFS.computeIfAbsent(queue, key -> new HandOffs());
+    handOffs.add(element, task);
+    boolean inserted = false;
+    try {
+      inserted = insertion.insert();
+      return inserted;
+    } finally {
+      if (!inserted) {
+        handOffs.cancel(element);
+      }
+    }
+  }
+
+  private static void beginWait(Queue<?> queue) {
+    if (queue instanceof BlockingQueue && HAND_OFFS.get(queue) != null) {
+      Loops.beginQueueWait();
+    }
+  }
+
+  private static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
+    if (element != null && isWorkItem(queue, element)) {
+      HandOffs handOffs = HAND_OFFS.get(queue);
+      Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+    }
+    return element;
+  }
+
+  /** A queue of connections or buffers is a pool, whose elements carry no work. */
+  private static boolean isWorkItem(Queue<?> queue, Object element) {
+    return queue instanceof BlockingQueue
+        && !(element instanceof AutoCloseable || element instanceof Buffer);
+  }
+}

@@ -1,0 +1,117 @@
+package io.raceproof.agent.callsite;
+
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * Maps JDK methods to the static methods that replace calls to them. A replacement has the JDK
+ * method's name. It takes the receiver, if any, then the arguments, and last, if it records a
+ * value, the hash of the calling method. Immutable.
+ */
+final class Replacements {
+  /** {@code receivers} holds the descriptors under which the holder's methods take a receiver. */
+  private record Rule(
+      String holder, Set<String> methods, List<String> receivers, boolean takesCaller) {}
+
+  record Replacement(String holder, String descriptor, boolean takesCaller) {}
+
+  private final Map<String, Rule> rulesByOwner = new HashMap<>();
+
+  Replacements() {
+    addRule(
+        TimeCalls.class,
+        "lang/System time/Instant time/Clock time/InstantSource util/Calendar",
+        InstantSource.class);
+    addRule(
+        RandomCalls.class,
+        "lang/Math lang/StrictMath util/UUID util/Random util/SplittableRandom util/random/RandomGenerator util/concurrent/ThreadLocalRandom security/SecureRandom",
+        RandomGenerator.class);
+    addRule(
+        WaitCalls.class,
+        "lang/Thread util/concurrent/TimeUnit util/concurrent/locks/LockSupport util/concurrent/CountDownLatch util/concurrent/CompletableFuture",
+        TimeUnit.class,
+        CountDownLatch.class,
+        CompletableFuture.class);
+    addRule(
+        QueueCalls.class,
+        "util/Queue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue",
+        Queue.class,
+        BlockingQueue.class);
+  }
+
+  /** Whether a class that references {@code internalName} may have calls to rewrite. */
+  boolean isOwner(String internalName) {
+    return rulesByOwner.containsKey(internalName)
+        || internalName.startsWith("java/time/")
+        || internalName.equals("java/util/Date");
+  }
+
+  @Nullable Replacement findForCall(
+      String owner, String name, String descriptor, boolean isStatic) {
+    Rule rule = rulesByOwner.get(owner);
+    if (rule == null) {
+      return null;
+    }
+    String suffix =
+        rule.takesCaller ? descriptor.substring(1).replace(")", "I)") : descriptor.substring(1);
+    for (String receiver : isStatic ? List.of("") : rule.receivers) {
+      if (rule.methods.contains(name + "(" + receiver + suffix)) {
+        return new Replacement(rule.holder, "(" + receiver + suffix, rule.takesCaller);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Finds the replacement of a method reference, which cannot pass a caller's hash. A bound
+   * reference links only if its receiver, in {@code factoryDescriptor}, has the parameter's type.
+   */
+  @Nullable Replacement findForReference(Handle target, String factoryDescriptor) {
+    Rule rule = rulesByOwner.get(target.getOwner());
+    String captured = factoryDescriptor.substring(0, factoryDescriptor.indexOf(')'));
+    boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
+    if (rule == null || (!isStatic && (rule.takesCaller || captured.equals("(")))) {
+      return null;
+    }
+    String descriptor = isStatic ? target.getDesc() : captured + target.getDesc().substring(1);
+    return rule.methods.contains(target.getName() + descriptor)
+        ? new Replacement(rule.holder, descriptor, false)
+        : null;
+  }
+
+  private void addRule(Class<?> holder, String owners, Class<?>... receiverTypes) {
+    Set<String> methods = new HashSet<>();
+    for (Method method : holder.getDeclaredMethods()) {
+      if (Modifier.isPublic(method.getModifiers())) {
+        methods.add(method.getName() + Type.getMethodDescriptor(method));
+      }
+    }
+    List<String> receivers = new ArrayList<>();
+    for (Class<?> type : receiverTypes) {
+      receivers.add(Type.getDescriptor(type));
+    }
+    boolean recordsValues = holder == TimeCalls.class || holder == RandomCalls.class;
+    for (String owner : owners.split(" ", -1)) {
+      rulesByOwner.put(
+          "java/" + owner,
+          new Rule(Type.getInternalName(holder), methods, receivers, recordsValues));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.agent.context.Activation.Iteration;
+import io.raceproof.agent.context.Activation.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the calling thread's work into iterations, at the points where a loop waits. */
+public final class Loops {
+  /** A forked task that has slept this often and this long is a background loop, not a retry. */
+  private static final int LOOP_SLEEP_COUNT = 3;
+
+  private static final long LOOP_SLEEP_NANOS = 10_000_000_000L;
+
+  private Loops() {}
+
+  /** Returns whether the sleep is part of a trace, as opposed to a background loop's pause. */
+  public static boolean beginSleep(long nanos) {
+    Activation top = ThreadContext.getCurrent().top;
+    if (top.iteration != null && top.iteration.job() != null) {
+      top.iteration.job().pause();
+      return false;
+    }
+    if (top.iteration == null && top.ownTask != null && !Tracer.isInsideEntry()) {
+      top.sleptNanos += Math.min(nanos, LOOP_SLEEP_NANOS);
+      if (++top.sleepCount >= LOOP_SLEEP_COUNT && top.sleptNanos >= LOOP_SLEEP_NANOS) {
+        top.leaveTrace();
+      }
+    }
+    return top.getTask() != null;
+  }
+
+  /** Ends the iteration of a worker that is about to block on an empty in-process queue. */
+  public static void beginQueueWait() {
+    Activation top = ThreadContext.getCurrent().top;
+    if (isQueueWorker(top)) {
+      top.endIteration();
+    }
+  }
+
+  /** Starts a worker's iteration for an element that was queued with {@code handedOver}. */
+  public static void receiveElement(@Nullable Task handedOver) {
+    Activation top = ThreadContext.getCurrent().top;
+    if (isQueueWorker(top)) {
+      Tracer.endIteration();
+      top.iteration = handedOver == null ? null : new Iteration(handedOver, null, null);
+    } else if (handedOver != null) {
+      handedOver.end();
+      Tracer.join(handedOver);
+    }
+  }
+
+  private static boolean isQueueWorker(Activation top) {
+    boolean inDelivery =
+        top.iteration != null && top.iteration.trace() != null && top.iteration.job() == null;
+    return top.kind == Kind.WORKER && !inDelivery;
+  }
+}

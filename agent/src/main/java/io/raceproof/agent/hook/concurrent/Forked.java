@@ -1,0 +1,169 @@
+package io.raceproof.agent.hook.concurrent;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.Joins;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.site.CodeOwner;
+import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an application's function as a forked task. It implements every functional interface that
+ * futures accept, and calls the one through which it is invoked. Only the JDK ever sees it.
+ */
+@SuppressWarnings({"unchecked", "FunctionalInterfaceClash"})
+class Forked {
+  final Object function;
+  private final @Nullable Stage stage;
+
+  private Forked(Object function, @Nullable Stage stage) {
+    this.function = function;
+    this.stage = stage;
+  }
+
+  /** Forks the current task for {@code function}, unless that is a library's internal work. */
+  static @Nullable Task forkFor(@Nullable Object function) {
+    return function != null && isPropagated(function.getClass()) ? Tracer.forkCurrentTask() : null;
+  }
+
+  static boolean isPropagated(Class<?> type) {
+    if (type.getClassLoader() == null) {
+      // The results of Function.andThen and Executors.callable stand for application code.
+      return type.getName().startsWith("java.util.function.")
+          || type.getName().endsWith("$RunnableAdapter");
+    }
+    return CodeOwner.classify(type) != CodeOwner.INFRASTRUCTURE;
+  }
+
+  /** Returns {@code function} itself if there is nothing to fork. */
+  static Object wrapUnary(Object function, Object... sources) {
+    Task task = forkFor(function);
+    return task == null ? function : new Unary(function, new Stage(task, sources));
+  }
+
+  static Object wrapBinary(Object function, Object... sources) {
+    Task task = forkFor(function);
+    return task == null ? function : new Binary(function, new Stage(task, sources));
+  }
+
+  /** Returns a runnable that runs as {@code task}, or outside any trace if that is null. */
+  static Runnable bind(Runnable body, @Nullable Task task) {
+    return new Unary(body, task == null ? null : new Stage(task));
+  }
+
+  /** Makes a wait on {@code future} join {@code function}, if that was wrapped. */
+  static void attach(Object future, Object function) {
+    if (function instanceof Forked forked && forked.stage != null) {
+      Joins.attach(future, forked.stage);
+    }
+  }
+
+  final Activation enter() {
+    return stage == null ? Tracer.activateWorker(null) : stage.enter();
+  }
+
+  final void exit(Activation activation, @Nullable Object result) {
+    activation.close();
+    if (stage != null) {
+      stage.exit(result);
+    }
+  }
+
+  /** Wraps a function of no or one argument. */
+  static final class Unary extends Forked
+      implements Runnable,
+          Callable<Object>,
+          Supplier<Object>,
+          Consumer<Object>,
+          Function<Object, Object> {
+    Unary(Object function, @Nullable Stage stage) {
+      super(function, stage);
+    }
+
+    @Override
+    public void run() {
+      Activation activation = enter();
+      try {
+        ((Runnable) function).run();
+      } finally {
+        exit(activation, null);
+      }
+    }
+
+    @Override
+    public Object call() throws Exception {
+      Activation activation = enter();
+      try {
+        return ((Callable<Object>) function).call();
+      } finally {
+        exit(activation, null);
+      }
+    }
+
+    @Override
+    public Object get() {
+      Activation activation = enter();
+      try {
+        return ((Supplier<Object>) function).get();
+      } finally {
+        exit(activation, null);
+      }
+    }
+
+    @Override
+    public void accept(Object argument) {
+      Activation activation = enter();
+      try {
+        ((Consumer<Object>) function).accept(argument);
+      } finally {
+        exit(activation, null);
+      }
+    }
+
+    @Override
+    public Object apply(Object argument) {
+      Activation activation = enter();
+      Object result = null;
+      try {
+        result = ((Function<Object, Object>) function).apply(argument);
+        return result;
+      } finally {
+        exit(activation, result);
+      }
+    }
+  }
+
+  /** Wraps a function of two arguments. */
+  static final class Binary extends Forked
+      implements BiConsumer<Object, Object>, BiFunction<Object, Object, Object> {
+    Binary(Object function, Stage stage) {
+      super(function, stage);
+    }
+
+    @Override
+    public void accept(Object first, Object second) {
+      Activation activation = enter();
+      try {
+        ((BiConsumer<Object, Object>) function).accept(first, second);
+      } finally {
+        exit(activation, null);
+      }
+    }
+
+    @Override
+    public Object apply(Object first, Object second) {
+      Activation activation = enter();
+      try {
+        return ((BiFunction<Object, Object, Object>) function).apply(first, second);
+      } finally {
+        exit(activation, null);
+      }
+    }
+  }
+}

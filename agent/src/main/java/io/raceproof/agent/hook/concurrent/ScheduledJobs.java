@@ -1,0 +1,60 @@
+package io.raceproof.agent.hook.concurrent;
+
+import io.raceproof.agent.context.JobRunnable;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.site.CodeOwner;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a scheduled task is a job, and names it alike in every process of a service. */
+final class ScheduledJobs {
+  /** Work delayed for longer lies outside the analysis horizon of the request that scheduled it. */
+  private static final long MAX_FORK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final Map<String, Integer> REGISTRATION_COUNTS = new ConcurrentHashMap<>();
+
+  private ScheduledJobs() {}
+
+  /** Returns {@code body} as a job, as a task forked from the current one, or unchanged. */
+  static Runnable wrapDelayed(Runnable body, long delayNanos) {
+    boolean forked = isInsideRequest() && delayNanos <= MAX_FORK_DELAY_NANOS;
+    return forked ? (Runnable) Forked.wrapUnary(body) : wrapJob(body, false);
+  }
+
+  static Runnable wrapJob(Runnable body, boolean periodic) {
+    if (!Forked.isPropagated(body.getClass())) {
+      return body;
+    }
+    String name = findName(body);
+    if (name == null) {
+      return Forked.bind(body, null);
+    }
+    // One helper method may register several jobs.
+    int count =
+        periodic && !isInsideRequest() ? REGISTRATION_COUNTS.merge(name, 1, Integer::sum) : 1;
+    return new JobRunnable(count == 1 ? name : name + "#" + count, body);
+  }
+
+  /** A job that schedules its next run must not extend its own trace. */
+  private static boolean isInsideRequest() {
+    Task current = Tracer.getCurrentTask();
+    return current != null && !current.isJob();
+  }
+
+  private static @Nullable String findName(Runnable body) {
+    Class<?> type = body.getClass();
+    if (type.getName().startsWith("org.springframework.scheduling.")) {
+      // Spring's wrappers end their description with the scheduled method's name.
+      String description = body.toString();
+      return description.substring(description.lastIndexOf(' ') + 1).split("@|\\$\\$", -1)[0];
+    }
+    if (CodeOwner.classify(type) != CodeOwner.APPLICATION) {
+      return null;
+    }
+    int lambdaIndex = type.getName().indexOf("$$");
+    return lambdaIndex < 0 ? type.getName() : type.getName().substring(0, lambdaIndex);
+  }
+}

@@ -1,0 +1,62 @@
+package io.raceproof.agent.hook.concurrent;
+
+import io.raceproof.agent.context.JobRunnable;
+import io.raceproof.agent.context.Joins;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.AtCall;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.This;
+import java.util.TimerTask;
+import java.util.concurrent.TimeUnit;
+
+/** Makes each run of a scheduled job a trace, and delayed work a part of its request. */
+final class SchedulerAdvice {
+  private static final String SCHEDULED_TASK =
+      "java.util.concurrent.ScheduledThreadPoolExecutor$ScheduledFutureTask";
+  private static final String CONSTRUCTOR =
+      "<init>(Ljava/util/concurrent/ScheduledThreadPoolExecutor;Ljava/lang/Runnable;Ljava/lang/Object;";
+  private static final WeakIdentityMap<TimerTask, String> TIMER_JOB_NAMES = new WeakIdentityMap<>();
+
+  private SchedulerAdvice() {}
+
+  @Before(type = SCHEDULED_TASK, method = CONSTRUCTOR + "JJ)", replaceArgument = 1)
+  static Runnable wrapDelayed(@Argument(1) Runnable body, @Argument(3) long triggerNanos) {
+    return ScheduledJobs.wrapDelayed(body, triggerNanos - System.nanoTime());
+  }
+
+  @Before(type = SCHEDULED_TASK, method = CONSTRUCTOR + "JJJ)", replaceArgument = 1)
+  static Runnable wrapPeriodic(@Argument(1) Runnable body) {
+    return ScheduledJobs.wrapJob(body, true);
+  }
+
+  @Before(type = "java.util.Timer", method = "sched")
+  static void registerTimerTask(
+      @Argument(0) TimerTask body, @Argument(1) long triggerMillis, @Argument(2) long period) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(triggerMillis - System.currentTimeMillis());
+    Runnable wrapped =
+        period == 0
+            ? ScheduledJobs.wrapDelayed(body, delayNanos)
+            : ScheduledJobs.wrapJob(body, true);
+    if (wrapped instanceof JobRunnable job) {
+      TIMER_JOB_NAMES.put(body, job.name());
+    } else {
+      Forked.attach(body, wrapped);
+    }
+  }
+
+  @AtCall(type = "java.util.TimerThread", method = "mainLoop", call = "run")
+  static TimerTask bindTimerTask(@This TimerTask body) {
+    String jobName = TIMER_JOB_NAMES.get(body);
+    Runnable wrapped =
+        jobName != null
+            ? new JobRunnable(jobName, body)
+            : new Forked.Unary(body, (Stage) Joins.find(body));
+    return new TimerTask() {
+      @Override
+      public void run() {
+        wrapped.run();
+      }
+    };
+  }
+}

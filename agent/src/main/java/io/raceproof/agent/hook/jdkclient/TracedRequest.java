@@ -1,0 +1,84 @@
+package io.raceproof.agent.hook.jdkclient;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import io.raceproof.protocol.clock.CausalContext;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** An application's request, with the context header added and the body captured as it is sent. */
+final class TracedRequest extends HttpRequest {
+  private final HttpRequest original;
+  private final ClientExchange exchange;
+  private final HttpHeaders headers;
+
+  TracedRequest(HttpRequest original, Call call) {
+    this.original = original;
+    Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    fields.putAll(original.headers().map());
+    exchange =
+        new ClientExchange(
+            call, RequestHead.forCall(original.method(), original.uri(), HeaderCapture.of(fields)));
+    exchange
+        .getRequestBody()
+        .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));
+    fields.put(CausalContext.HEADER_NAME, List.of(call.formatContextHeader()));
+    headers = HttpHeaders.of(fields, (name, value) -> true);
+  }
+
+  ClientExchange getExchange() {
+    return exchange;
+  }
+
+  @Override
+  public Optional<BodyPublisher> bodyPublisher() {
+    return original
+        .bodyPublisher()
+        .map(publisher -> new CapturingPublisher(publisher, exchange.getRequestBody()));
+  }
+
+  @Override
+  public String method() {
+    return original.method();
+  }
+
+  @Override
+  public Optional<Duration> timeout() {
+    return AgentRuntime.getBackend().isReplay() ? Optional.empty() : original.timeout();
+  }
+
+  @Override
+  public boolean expectContinue() {
+    return original.expectContinue();
+  }
+
+  @Override
+  public URI uri() {
+    return original.uri();
+  }
+
+  @Override
+  public Optional<HttpClient.Version> version() {
+    return original.version();
+  }
+
+  @Override
+  public HttpHeaders headers() {
+    return headers;
+  }
+
+  @Override
+  public String toString() {
+    return original.toString();
+  }
+}

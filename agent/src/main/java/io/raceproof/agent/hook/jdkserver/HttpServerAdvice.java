@@ -1,0 +1,149 @@
+package io.raceproof.agent.hook.jdkserver;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.http.CapturingInputStream;
+import io.raceproof.agent.http.CapturingOutputStream;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import io.raceproof.agent.http.ServerExchange;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
+import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.Thrown;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** Records the exchanges of {@code com.sun.net.httpserver}. */
+final class HttpServerAdvice {
+  private static final String CHAIN = "com.sun.net.httpserver.Filter$Chain";
+  private static final String EXCHANGE = "sun.net.httpserver.ExchangeImpl";
+
+  /** The server itself discards this much of an unread request body. */
+  private static final int DRAINED_BYTES = 64 << 10;
+
+  /** By response headers, the one object that an exchange shares with its implementation. */
+  private static final WeakIdentityMap<Headers, ServerExchange> EXCHANGES = new WeakIdentityMap<>();
+
+  record Handling(ServerExchange exchange, Activation activation, ResponseStream response) {}
+
+  private HttpServerAdvice() {}
+
+  @Before(type = CHAIN, method = "doFilter")
+  static @Nullable Handling startExchange(@Argument(0) HttpExchange http) {
+    if (EXCHANGES.get(http.getResponseHeaders()) != null
+        || !AgentRuntime.getBackend().isEnabled()) {
+      return null;
+    }
+    URI uri = http.getRequestURI();
+    ServerExchange exchange =
+        new ServerExchange(
+            new RequestHead(
+                ":" + http.getLocalAddress().getPort(),
+                http.getRequestMethod(),
+                RequestHead.formatUri(uri.getRawPath(), uri.getRawQuery()),
+                HeaderCapture.of(http.getRequestHeaders())));
+    EXCHANGES.put(http.getResponseHeaders(), exchange);
+    InputStream request = http.getRequestBody();
+    ResponseStream response = new ResponseStream(http.getResponseBody(), exchange, request);
+    http.setStreams(
+        new CapturingInputStream(
+            request, exchange.getRequestBody(), () -> drainRequest(request, exchange)),
+        response);
+    return new Handling(exchange, Tracer.activate(exchange.getTask()), response);
+  }
+
+  @After(type = CHAIN, method = "doFilter")
+  static void endHandler(
+      @Argument(0) HttpExchange http,
+      @State @Nullable Handling handling,
+      @Thrown @Nullable Throwable failure) {
+    if (handling == null) {
+      return;
+    }
+    handling.activation.close();
+    handling.exchange.getTask().end();
+    if (failure != null || handling.response.closed) {
+      handling.exchange.finish();
+      EXCHANGES.remove(http.getResponseHeaders());
+    }
+  }
+
+  @Before(type = EXCHANGE, method = "sendResponseHeaders")
+  static void respond(
+      @Field("rspHdrs") Headers headers, @Argument(0) int status, @Argument(1) long length) {
+    ServerExchange exchange = EXCHANGES.get(headers);
+    if (exchange != null) {
+      // A length of 0 selects chunked encoding, and -1 no body.
+      exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
+      exchange.respond(status, HeaderCapture.of(headers), headers::set);
+    }
+  }
+
+  @Before(type = EXCHANGE, method = "close")
+  static void captureUnreadBody(
+      @Field("rspHdrs") Headers headers,
+      @Field("uis_orig") InputStream request,
+      @Field("sentHeaders") boolean responded) {
+    ServerExchange exchange = EXCHANGES.get(headers);
+    if (exchange != null && responded) {
+      drainRequest(request, exchange);
+    }
+  }
+
+  @After(type = EXCHANGE, method = "close")
+  static void finishExchange(@Field("rspHdrs") Headers headers) {
+    ServerExchange exchange = EXCHANGES.get(headers);
+    if (exchange != null) {
+      exchange.finish();
+    }
+  }
+
+  private static void drainRequest(InputStream request, ServerExchange exchange) {
+    CapturingInputStream.captureRemainder(request, exchange.getRequestBody(), DRAINED_BYTES);
+  }
+
+  /** Finishes the exchange with its last byte, since a handler need not close a full response. */
+  static final class ResponseStream extends CapturingOutputStream {
+    private final ServerExchange exchange;
+    private final InputStream request;
+    private volatile boolean closed;
+
+    ResponseStream(OutputStream destination, ServerExchange exchange, InputStream request) {
+      super(destination, exchange.getResponseBody());
+      this.exchange = exchange;
+      this.request = request;
+    }
+
+    @Override
+    public void write(byte[] buffer, int offset, int length) throws IOException {
+      super.write(buffer, offset, length);
+      if (exchange.getResponseBody().isComplete() && exchange.getRequestBody().isComplete()) {
+        exchange.finish();
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try {
+        if (!closed && !exchange.getRequestBody().isComplete()) {
+          flush();
+          drainRequest(request, exchange);
+        }
+      } finally {
+        closed = true;
+        exchange.finish();
+        super.close();
+      }
+    }
+  }
+}

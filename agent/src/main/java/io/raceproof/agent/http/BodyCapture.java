@@ -1,0 +1,94 @@
+package io.raceproof.agent.http;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.http.HttpBody;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the first {@link #MAX_BYTES} of an HTTP body as it is transferred. Thread-safe. */
+public final class BodyCapture {
+  static final int MAX_BYTES = 1 << 20;
+
+  private byte[] content = Bytes.EMPTY.unwrap();
+  private int length;
+  private long expectedLength = -1;
+  private boolean ended;
+  private boolean overflowed;
+
+  /** Sets the declared length, which makes the body complete without an end of stream. */
+  public synchronized void expectLength(long declaredLength) {
+    expectedLength = declaredLength;
+  }
+
+  public void appendByte(int value) {
+    append(new byte[] {(byte) value}, 0, 1);
+  }
+
+  public synchronized void append(byte[] source, int offset, int count) {
+    int kept = reserveBytes(count);
+    System.arraycopy(source, offset, content, length, kept);
+    length += kept;
+  }
+
+  /** Copies the remaining bytes of {@code source} without consuming them. */
+  public synchronized void append(ByteBuffer source) {
+    int kept = reserveBytes(source.remaining());
+    source.get(source.position(), content, length, kept);
+    length += kept;
+  }
+
+  /** Appends the result of a read, where a negative {@code count} is the end of the stream. */
+  public void appendRead(byte[] source, int offset, int count) {
+    if (count < 0) {
+      markEnd();
+    } else {
+      append(source, offset, count);
+    }
+  }
+
+  /** As {@link #appendRead(byte[], int, int)}, for a read of one byte. */
+  public void appendRead(int value) {
+    if (value < 0) {
+      markEnd();
+    } else {
+      appendByte(value);
+    }
+  }
+
+  public synchronized void markEnd() {
+    ended = true;
+  }
+
+  /** Discards the content, because the body is transferred again. */
+  public synchronized void reset() {
+    content = Bytes.EMPTY.unwrap();
+    length = 0;
+    ended = false;
+    overflowed = false;
+  }
+
+  public synchronized boolean isComplete() {
+    return !overflowed && (ended || length == expectedLength);
+  }
+
+  /** Returns the redacted body. {@code contentEncoding} is that header's value, if any. */
+  synchronized HttpBody toBody(@Nullable String contentEncoding) {
+    byte[] captured = length == content.length ? content : Arrays.copyOf(content, length);
+    byte[] redacted = EncodedBodies.redact(captured, contentEncoding, AgentRuntime.getRedactor());
+    HttpBody.Capture capture =
+        redacted != null && isComplete() ? HttpBody.Capture.COMPLETE : HttpBody.Capture.TRUNCATED;
+    return new HttpBody(capture, redacted == null ? Bytes.EMPTY : Bytes.wrap(redacted));
+  }
+
+  private int reserveBytes(int count) {
+    int kept = Math.min(count, MAX_BYTES - length);
+    overflowed |= kept < count;
+    if (length + kept > content.length) {
+      content =
+          Arrays.copyOf(content, Math.max(length + kept, Math.min(MAX_BYTES, 2 * content.length)));
+    }
+    return kept;
+  }
+}

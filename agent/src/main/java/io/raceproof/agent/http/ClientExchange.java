@@ -1,0 +1,129 @@
+package io.raceproof.agent.http;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.context.Joinable;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One request that an HTTP client sends, whatever the client library. Thread-safe. */
+public final class ClientExchange implements Joinable {
+  private final Call call;
+  private final RequestHead head;
+  private final BodyCapture requestBody = new BodyCapture();
+  private final BodyCapture responseBody = new BodyCapture();
+  private @Nullable HeaderCapture responseHeaders;
+  private int status;
+  private boolean bodiesAtCallee;
+  private boolean finished;
+
+  /** What a hook must do once the response's head has arrived. */
+  public enum NextAction {
+    NONE,
+    /** Copy the body to {@link #getResponseBody()}, then call {@link #finish()}. */
+    CAPTURE_BODY,
+    /** Fail the call with the library's timeout exception, as the sandbox's schedule demands. */
+    THROW_TIMEOUT
+  }
+
+  public ClientExchange(Call call, RequestHead head) {
+    this.call = call;
+    this.head = head;
+    if (AgentRuntime.getBackend().isReplay()) {
+      call.announce(head.createOperation(HttpBody.AT_CALLEE, Bytes.EMPTY, Completion.PENDING));
+    }
+  }
+
+  public BodyCapture getRequestBody() {
+    return requestBody;
+  }
+
+  public BodyCapture getResponseBody() {
+    return responseBody;
+  }
+
+  public synchronized NextAction receiveResponse(int statusCode, HeaderCapture headers) {
+    boolean replay = AgentRuntime.getBackend().isReplay();
+    if (replay && statusCode == ReplayEnvironment.TIMEOUT_STATUS) {
+      emitEvent(Completion.TIMED_OUT);
+      return NextAction.THROW_TIMEOUT;
+    }
+    if (finished) {
+      return NextAction.NONE;
+    }
+    status = statusCode;
+    responseHeaders = headers;
+    bodiesAtCallee =
+        call.receiveReply(headers.getContext()) && !headers.areBodiesAtCaller() && !replay;
+    boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
+    responseBody.expectLength(bodiless ? 0 : headers.getContentLength());
+    if (bodiesAtCallee || responseBody.isComplete()) {
+      finish();
+      return NextAction.NONE;
+    }
+    return NextAction.CAPTURE_BODY;
+  }
+
+  /**
+   * Emits the call. The response's body is what the application consumed: a parser may stop before
+   * the end of the stream. Only the first end has an effect.
+   */
+  public synchronized void finish() {
+    responseBody.markEnd();
+    emitEvent(responseHeaders == null ? Completion.PENDING : Completion.REPLIED);
+  }
+
+  public synchronized void fail(Throwable failure) {
+    emitEvent(
+        isTimeout(failure) || isTimeout(failure.getCause())
+            ? Completion.TIMED_OUT
+            : Completion.FAILED);
+  }
+
+  /** Orders the current task after the callee, because it has consumed the response. */
+  public void joinCurrentTask() {
+    Tracer.join(call);
+  }
+
+  @Override
+  public void joinInto(Task joiner) {
+    call.joinInto(joiner);
+  }
+
+  private static boolean isTimeout(@Nullable Throwable failure) {
+    return failure != null
+        && (failure.getClass().getName().contains("Timeout")
+            || "timeout".equals(failure.getMessage()));
+  }
+
+  private void emitEvent(Completion completion) {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    try {
+      Bytes response = Bytes.EMPTY;
+      if (responseHeaders != null && completion == Completion.REPLIED) {
+        response =
+            new RecordedResponse(
+                    status, responseHeaders.getRecorded(), getBody(responseBody, responseHeaders))
+                .encode();
+      }
+      call.finish(head.createOperation(getBody(requestBody, head.headers()), response, completion));
+    } catch (RuntimeException failure) {
+      // Stream wrappers call this method outside any advice.
+      AgentRuntime.getBackend()
+          .countUnwatched("http", "call failed: " + failure.getClass().getName());
+    }
+  }
+
+  private HttpBody getBody(BodyCapture capture, HeaderCapture headers) {
+    return bodiesAtCallee ? HttpBody.AT_CALLEE : capture.toBody(headers.getContentEncoding());
+  }
+}

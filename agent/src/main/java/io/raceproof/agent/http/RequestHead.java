@@ -1,0 +1,52 @@
+package io.raceproof.agent.http;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request without its body.
+ *
+ * @param target the {@code host:port} of a call, or the {@code :port} of an entry
+ * @param uri the raw path and query, before redaction
+ */
+public record RequestHead(String target, String method, String uri, HeaderCapture headers) {
+  /** Describes a call to the absolute URI {@code url}. */
+  public static RequestHead forCall(String method, URI url, HeaderCapture headers) {
+    int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
+    String authority = url.getRawAuthority();
+    String address = authority.substring(authority.indexOf('@') + 1);
+    boolean hasPort = address.lastIndexOf(':') > address.lastIndexOf(']');
+    return new RequestHead(
+        hasPort ? address : address + ":" + defaultPort,
+        method,
+        formatUri(url.getRawPath(), url.getRawQuery()),
+        headers);
+  }
+
+  public static String formatUri(String path, @Nullable String query) {
+    String absolutePath = path.isEmpty() ? "/" : path;
+    return query == null ? absolutePath : absolutePath + "?" + query;
+  }
+
+  /** Returns the method and the path with its ids generalized. */
+  String inferEndpoint() {
+    int queryIndex = uri.indexOf('?');
+    return method
+        + " "
+        + KeyPattern.inferPattern(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
+  }
+
+  Operation createOperation(HttpBody body, Bytes response, Completion completion) {
+    String redactedUri = AgentRuntime.getRedactor().redactText(uri);
+    Bytes request = new RecordedRequest(method, redactedUri, headers.getRecorded(), body).encode();
+    return new Operation(Protocol.HTTP, target, request, response, completion);
+  }
+}

@@ -1,0 +1,99 @@
+package io.raceproof.agent.http;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Entry;
+import io.raceproof.agent.context.Task;
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedResponse;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request that an HTTP server handles, whatever the server library. Thread-safe. */
+public final class ServerExchange {
+  /** Marks a response whose entry may lack the request's body, so that the caller records both. */
+  static final String BODIES_HEADER_NAME = "raceproof-bodies";
+
+  private final RequestHead head;
+  private final Entry entry;
+  private final BodyCapture requestBody = new BodyCapture();
+  private final BodyCapture responseBody = new BodyCapture();
+  private @Nullable HeaderCapture responseHeaders;
+  private int status;
+  private boolean finished;
+
+  /** Starts the entry. The caller activates and ends {@link #getTask()}. */
+  public ServerExchange(RequestHead head) {
+    this.head = head;
+    HeaderCapture headers = head.headers();
+    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint());
+    requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
+  }
+
+  public Task getTask() {
+    return entry.getTask();
+  }
+
+  public BodyCapture getRequestBody() {
+    return requestBody;
+  }
+
+  public BodyCapture getResponseBody() {
+    return responseBody;
+  }
+
+  /** Names the entry after the framework's {@code route}, such as {@code /orders/{id}}. */
+  public void setRoute(String route) {
+    getTask().setEndpoint(head.method() + " " + route);
+  }
+
+  /**
+   * Records the response's head just before it is sent, and adds the context through {@code
+   * setHeader} if the caller is instrumented. Only the first call has an effect.
+   */
+  public synchronized void respond(
+      int statusCode, HeaderCapture headers, BiConsumer<String, String> setHeader) {
+    if (responseHeaders != null) {
+      return;
+    }
+    status = statusCode;
+    responseHeaders = headers;
+    CausalContext context = entry.respond();
+    if (head.headers().getContext() != null) {
+      setHeader.accept(CausalContext.HEADER_NAME, context.formatHeader());
+      if (!requestBody.isComplete()) {
+        setHeader.accept(BODIES_HEADER_NAME, "caller");
+      }
+    }
+  }
+
+  /** Emits the entry: as failed if there was no response. Only the first call has an effect. */
+  public synchronized void finish() {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    try {
+      HttpBody request = requestBody.toBody(head.headers().getContentEncoding());
+      Bytes response = Bytes.EMPTY;
+      if (responseHeaders != null) {
+        responseBody.markEnd();
+        response =
+            new RecordedResponse(
+                    status,
+                    responseHeaders.getRecorded(),
+                    responseBody.toBody(responseHeaders.getContentEncoding()))
+                .encode();
+      }
+      Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
+      entry.finish(head.createOperation(request, response, completion), List.of(), List.of());
+    } catch (RuntimeException failure) {
+      // Stream wrappers call this method outside any advice.
+      AgentRuntime.getBackend()
+          .countUnwatched("http", "entry failed: " + failure.getClass().getName());
+    }
+  }
+}

@@ -1,0 +1,284 @@
+package com.example.jdk;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Date;
+import java.util.List;
+import java.util.Random;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RecursiveAction;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/**
+ * Each endpoint uses one concurrency idiom. It marks points of its execution by calling {@code
+ * /mark/NAME} on itself.
+ */
+@SuppressWarnings({"FutureReturnValueIgnored", "JavaUtilDate"})
+public final class ConcurrencyApp {
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final ExecutorService pool = Executors.newCachedThreadPool();
+  private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(1);
+  private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
+
+  private interface Action {
+    void run() throws Exception;
+  }
+
+  private ConcurrencyApp() throws IOException {}
+
+  public static void main(String[] arguments) throws IOException {
+    ConcurrencyApp app = new ConcurrencyApp();
+    app.addJoinedIdioms();
+    app.addUnjoinedIdioms();
+    app.addJobs();
+    app.server.createContext("/mark", exchange -> respond(exchange, "marked"));
+    app.server.createContext("/values", exchange -> respond(exchange, consumeValues()));
+    app.server.createContext("/silent", exchange -> {});
+    app.server.setExecutor(Executors.newCachedThreadPool());
+    app.server.start();
+    System.out.println("port " + app.server.getAddress().getPort());
+  }
+
+  private void addJoinedIdioms() {
+    Runnable inner = () -> mark("inner");
+    addIdiom("submit", () -> pool.submit(inner).get());
+    addIdiom("invoke-all", () -> pool.invokeAll(List.of(Executors.callable(inner))));
+    addIdiom("run-async", () -> CompletableFuture.runAsync(inner).join());
+    addIdiom(
+        "all-of", () -> CompletableFuture.allOf(markAsync("inner"), markAsync("sibling")).join());
+    addIdiom(
+        "combine",
+        () -> markAsync("sibling").thenCombine(markAsync("inner"), (first, second) -> "").get());
+    addIdiom(
+        "compose",
+        () ->
+            markAsync("first")
+                .thenCompose(first -> markAsync("inner"))
+                .thenApply(HttpResponse::body)
+                .join());
+    addIdiom(
+        "delayed-executor",
+        () ->
+            CompletableFuture.runAsync(
+                    inner, CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS))
+                .join());
+    addIdiom("schedule", () -> scheduler.schedule(inner, 1, TimeUnit.MILLISECONDS).get());
+    addIdiom("fork-join", () -> ForkJoinPool.commonPool().submit(inner).join());
+    addIdiom(
+        "recursive",
+        () ->
+            new RecursiveAction() {
+              @Override
+              protected void compute() {
+                inner.run();
+              }
+            }.fork().join());
+    addIdiom(
+        "thread",
+        () -> {
+          Thread thread = new Thread(inner);
+          thread.start();
+          thread.join();
+        });
+    addIdiom(
+        "latch",
+        () -> {
+          CountDownLatch latch = new CountDownLatch(1);
+          pool.execute(
+              () -> {
+                inner.run();
+                latch.countDown();
+              });
+          latch.await();
+        });
+    addIdiom(
+        "complete",
+        () -> {
+          CompletableFuture<String> result = new CompletableFuture<>();
+          pool.execute(
+              () -> {
+                inner.run();
+                result.complete("");
+              });
+          result.join();
+        });
+    addIdiom(
+        "virtual-thread",
+        () ->
+            ((Thread)
+                    Thread.class
+                        .getMethod("startVirtualThread", Runnable.class)
+                        .invoke(null, inner))
+                .join());
+    addIdiom(
+        "virtual-executor",
+        () ->
+            ((ExecutorService)
+                    Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null))
+                .submit(inner)
+                .get());
+  }
+
+  private void addUnjoinedIdioms() {
+    addIdiom("execute", () -> pool.execute(() -> mark("inner")));
+    addIdiom("one-way", () -> markAsync("inner"));
+    addIdiom("timer", () -> new Timer().schedule(createTimerTask("inner", 1), 1));
+    addIdiom("queue", () -> queue.put("inner"));
+    addIdiom(
+        "get-timeout",
+        () -> {
+          Semaphore permit = new Semaphore(0);
+          Future<?> result =
+              pool.submit(
+                  () -> {
+                    mark("inner");
+                    permit.acquireUninterruptibly();
+                  });
+          try {
+            result.get(20, TimeUnit.MILLISECONDS);
+          } catch (TimeoutException expected) {
+            permit.release();
+          }
+        });
+    addIdiom("after-response", () -> send("/respond-early").join());
+    server.createContext(
+        "/respond-early",
+        exchange -> {
+          respond(exchange, "");
+          mark("inner");
+        });
+    pool.submit(
+        () -> {
+          while (true) {
+            mark(queue.take());
+          }
+        });
+  }
+
+  /** A request starts each job, which then runs twice. */
+  private void addJobs() {
+    addIdiom(
+        "start-jobs",
+        () -> {
+          AtomicInteger runCount = new AtomicInteger();
+          scheduler.scheduleWithFixedDelay(
+              () -> {
+                if (runCount.incrementAndGet() <= 2) {
+                  mark("scheduled-job");
+                }
+              },
+              1,
+              10,
+              TimeUnit.MILLISECONDS);
+          new Timer().schedule(createTimerTask("timer-job", 2), 1, 1);
+        });
+    pool.submit(
+        () -> {
+          Thread.sleep(1);
+          for (int pass = 0; pass < 2; pass++) {
+            mark("loop-read");
+            Thread.sleep(1);
+            mark("loop-write");
+            TimeUnit.MILLISECONDS.sleep(1);
+          }
+          return null;
+        });
+  }
+
+  private TimerTask createTimerTask(String name, int runLimit) {
+    return new TimerTask() {
+      private int runCount;
+
+      @Override
+      public void run() {
+        mark(name);
+        if (++runCount == runLimit) {
+          cancel();
+        }
+      }
+    };
+  }
+
+  private static String consumeValues() {
+    LongSupplier reference = System::currentTimeMillis;
+    UUID id = UUID.randomUUID();
+    new SecureRandom().nextBytes(new byte[16]);
+    return List.of(
+            id.getMostSignificantBits(),
+            id.getLeastSignificantBits(),
+            System.nanoTime(),
+            reference.getAsLong() * 1_000_000,
+            new Date().getTime() * 1_000_000,
+            Duration.between(Instant.EPOCH, Instant.now()).toNanos(),
+            Duration.between(Instant.EPOCH, ZonedDateTime.now(ZoneOffset.UTC)).toNanos(),
+            ThreadLocalRandom.current().nextInt(5, 1000),
+            new Random().nextLong())
+        .toString();
+  }
+
+  private void addIdiom(String name, Action action) {
+    server.createContext(
+        "/" + name,
+        exchange -> {
+          mark("before");
+          try {
+            action.run();
+          } catch (Exception failure) {
+            throw new IOException(failure);
+          }
+          mark("after");
+          respond(exchange, "done");
+        });
+  }
+
+  private void mark(String name) {
+    markAsync(name).join();
+  }
+
+  private CompletableFuture<HttpResponse<String>> markAsync(String name) {
+    return send("/mark/" + name);
+  }
+
+  private CompletableFuture<HttpResponse<String>> send(String path) {
+    URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
+    return client.sendAsync(
+        HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void respond(HttpExchange exchange, String body) throws IOException {
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    exchange.close();
+  }
+}

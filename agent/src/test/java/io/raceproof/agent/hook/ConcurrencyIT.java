@@ -1,0 +1,165 @@
+package io.raceproof.agent.hook;
+
+import static io.raceproof.agent.testing.HttpApp.isHttpEvent;
+import static io.raceproof.agent.testing.HttpApp.precedes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.example.jdk.ConcurrencyApp;
+import io.raceproof.agent.testing.HttpApp;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Site;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConcurrencyIT {
+  private HttpApp app;
+  private final Map<String, HttpApp.Exchange> exchanges = new HashMap<>();
+
+  @BeforeAll
+  void startApp() throws IOException {
+    app = new HttpApp(InstrumentedJvm.start(ConcurrencyApp.class));
+  }
+
+  @AfterAll
+  void stopApp() throws IOException {
+    app.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "submit",
+        "invoke-all",
+        "run-async",
+        "all-of",
+        "combine",
+        "compose",
+        "delayed-executor",
+        "schedule",
+        "fork-join",
+        "recursive",
+        "thread",
+        "latch",
+        "complete",
+        "virtual-thread",
+        "virtual-executor"
+      })
+  void joinedWorkPrecedesTheJoinerExactly(String idiom) throws Exception {
+    assumeTrue(!idiom.startsWith("virtual") || InstrumentedJvm.hasVirtualThreads());
+    Event inner = findMark(idiom, "inner");
+    Event after = findMark(idiom, "after");
+
+    assertThat(precedes(findMark(idiom, "before"), inner)).isTrue();
+    assertThat(precedes(inner, after)).isTrue();
+    assertThat(after.position().label().inexact()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"execute", "one-way", "timer", "queue", "get-timeout", "after-response"})
+  void unjoinedWorkStaysConcurrent(String idiom) throws Exception {
+    Event inner = findMark(idiom, "inner");
+    Event after = findMark(idiom, "after");
+
+    assertThat(precedes(findMark(idiom, "before"), inner)).isTrue();
+    assertThat(precedes(inner, after)).isFalse();
+    assertThat(precedes(after, inner)).isFalse();
+  }
+
+  @Test
+  void parallelCallsAreConcurrentAndChainedCallsAreOrdered() throws Exception {
+    assertThat(precedes(findMark("all-of", "inner"), findMark("all-of", "sibling"))).isFalse();
+    assertThat(precedes(findMark("compose", "first"), findMark("compose", "inner"))).isTrue();
+  }
+
+  @Test
+  void workAfterTheResponseIsDetached() throws Exception {
+    assertThat(findMark("after-response", "inner").task().detached()).isTrue();
+    assertThat(findMark("after-response", "after").task().detached()).isFalse();
+  }
+
+  @Test
+  void callersOfOneHelperHaveDifferentSites() throws Exception {
+    Site before = findEvent("submit", EventKind.CALL, "before").site();
+
+    assertThat(before.endpoint()).isEqualTo("POST /submit");
+    assertThat(before.frames())
+        .extracting(CodeFrame::methodName)
+        .startsWith("send", "markAsync", "mark");
+    assertThat(before.id()).isNotEqualTo(findEvent("submit", EventKind.CALL, "after").site().id());
+    assertThat(app.waitForEvent(app.post("/submit", ""), EventKind.CALL, "/mark/before").site())
+        .isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scheduled-job", "timer-job", "loop-read"})
+  void eachJobRunIsItsOwnTrace(String job) throws Exception {
+    findMark("start-jobs", "after");
+    List<Long> traceIds = findJobTraceIds(job);
+
+    assertThat(traceIds).hasSize(2).doesNotHaveDuplicates();
+    for (long traceId : traceIds) {
+      Event root =
+          app.waitForEvent(event -> event.getId().equals(new EventId(traceId, StepPath.of(0))));
+      assertThat(root.operation().protocol()).isEqualTo(Protocol.JOB);
+      assertThat(root.operation().target()).startsWith(ConcurrencyApp.class.getName());
+    }
+  }
+
+  @Test
+  void sleepInsideALoopPassKeepsItsTrace() {
+    assertThat(findJobTraceIds("loop-write")).isEqualTo(findJobTraceIds("loop-read"));
+  }
+
+  @Test
+  void recordsExactlyTheValuesThatApplicationCodeConsumed() throws Exception {
+    HttpApp.Exchange exchange = app.post("/values", "");
+    Event values =
+        app.waitForEvent(
+            event ->
+                event.kind() == EventKind.VALUES
+                    && event.position().traceId() == exchange.traceId());
+
+    assertThat(
+            ConsumedValue.decodeAll(values.operation().request()).stream()
+                .map(ConsumedValue::value)
+                .toList())
+        .hasToString(exchange.response().body());
+  }
+
+  private List<Long> findJobTraceIds(String mark) {
+    return app
+        .waitForEvents(2, event -> isHttpEvent(event, EventKind.CALL, "/mark/" + mark))
+        .stream()
+        .map(event -> event.position().traceId())
+        .sorted()
+        .toList();
+  }
+
+  private Event findMark(String idiom, String mark) throws Exception {
+    return findEvent(idiom, EventKind.ENTRY, mark);
+  }
+
+  private Event findEvent(String idiom, EventKind kind, String mark) throws Exception {
+    if (!exchanges.containsKey(idiom)) {
+      exchanges.put(idiom, app.post("/" + idiom, ""));
+    }
+    return app.waitForEvent(exchanges.get(idiom), kind, "/mark/" + mark);
+  }
+}
