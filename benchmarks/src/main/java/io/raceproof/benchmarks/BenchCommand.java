@@ -2,6 +2,8 @@ package io.raceproof.benchmarks;
 
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
+import io.raceproof.benchmarks.ingest.IngestCommand;
+import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,6 +13,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = "Runs a benchmark and checks its answers.",
     subcommands = {
+      IngestCommand.class,
       HotKeyCommand.class,
       ClocksCommand.class,
     })
@@ -30,11 +33,14 @@ public final class BenchCommand {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler(
                 (exception, command, parsed) -> {
-                  if (!(exception instanceof IllegalArgumentException)) {
+                  if (!(exception instanceof IllegalArgumentException
+                      || exception instanceof IOException)) {
                     throw exception;
                   }
                   command.getErr().println("bench: " + exception.getMessage());
-                  return CommandLine.ExitCode.USAGE;
+                  return exception instanceof IOException
+                      ? CommandLine.ExitCode.SOFTWARE
+                      : CommandLine.ExitCode.USAGE;
                 })
             .execute(arguments));
   }

@@ -1,0 +1,176 @@
+package io.raceproof.benchmarks.ingest;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.collector.io.FrameReader;
+import io.raceproof.collector.io.SocketPeerNetwork;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.wire.FrameCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection that sends its batches on schedule, and resends until each is acknowledged.
+ * Confined to its event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class GeneratedEmitter {
+  private static final int MAX_IN_FLIGHT_COUNT = 5;
+  private static final long RETRY_MILLIS = 500;
+
+  private final LoadRun run;
+  private final EventLoop loop;
+  private final int index;
+  private final BatchCycle cycle;
+  private final Origin origin;
+  private final TreeSet<Long> unsent = new TreeSet<>();
+  private final Set<Long> inFlight = new HashSet<>();
+  private @Nullable Channel channel;
+  private int failureCount;
+  private long acknowledgedEventCount;
+
+  GeneratedEmitter(LoadRun run, EventLoop loop, int index, BatchCycle cycle) {
+    this.run = run;
+    this.loop = loop;
+    this.index = index;
+    this.cycle = cycle;
+    Origin template = cycle.getOrigin();
+    // A second run against one cluster must not look like a retry of the first.
+    origin =
+        new Origin(
+            Hashing.combineHashes(template.emitterId(), run.startMicros),
+            template.service(),
+            template.instanceId(),
+            template.buildDigest());
+  }
+
+  void startSending() {
+    loop.execute(this::openConnection);
+    scheduleBatch(0);
+  }
+
+  private void scheduleBatch(long sequence) {
+    loop.schedule(
+        () -> {
+          unsent.add(sequence);
+          sendBatches();
+          if (!isLast(sequence)) {
+            scheduleBatch(sequence + 1);
+          }
+        },
+        -measureAgeMicros(sequence),
+        TimeUnit.MICROSECONDS);
+    run.unacknowledgedBatchCount.incrementAndGet();
+  }
+
+  private void openConnection() {
+    InetSocketAddress address = run.target.getAddress(index, failureCount);
+    new Bootstrap()
+        .group(loop)
+        .channel(NioSocketChannel.class)
+        .handler(new ReplyReader())
+        .connect(address)
+        .addListener(
+            (ChannelFuture future) -> {
+              Channel opened = future.channel();
+              opened.closeFuture().addListener(closed -> handleDisconnect());
+              if (future.isSuccess()) {
+                SSLContext tlsContext = run.target.findTlsContext();
+                if (tlsContext != null) {
+                  opened
+                      .pipeline()
+                      .addFirst(SocketPeerNetwork.createClientTls(tlsContext, address));
+                }
+                ByteBuf hello = opened.alloc().directBuffer();
+                run.target.writeHello(hello, origin, run.startMicros);
+                opened.writeAndFlush(hello);
+                channel = opened;
+                sendBatches();
+              }
+            });
+  }
+
+  private void handleDisconnect() {
+    channel = null;
+    failureCount++;
+    unsent.addAll(inFlight);
+    inFlight.clear();
+    if (!loop.isShuttingDown()) {
+      loop.schedule(this::openConnection, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sendBatches() {
+    while (channel != null && !unsent.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
+      long sequence = unsent.pollFirst();
+      inFlight.add(sequence);
+      Bytes batch =
+          cycle.createBatch(
+              new BatchCycle.Stamp(
+                  new BatchId(origin.emitterId(), sequence),
+                  run.startMicros,
+                  acknowledgedEventCount,
+                  isLast(sequence)),
+              run.getScratch(loop));
+      ByteBuf output = channel.alloc().directBuffer(batch.length() + 512);
+      run.target.writeBatch(output, index, sequence, batch);
+      channel.writeAndFlush(output);
+    }
+  }
+
+  private boolean isLast(long sequence) {
+    return cycle.getDelayMicros(sequence) >= run.durationMicros;
+  }
+
+  private long measureAgeMicros(long sequence) {
+    return run.clock.readLocalMicros() - run.startMicros - cycle.getDelayMicros(sequence);
+  }
+
+  private final class ReplyReader extends FrameReader {
+    @Override
+    protected int getMaxBodyBytes() {
+      return FrameCodec.MAX_BODY_BYTES;
+    }
+
+    @Override
+    protected void handleBody(byte[] body) {
+      BatchTarget.Reply reply = run.target.readReply(body);
+      if (reply.kind() == BatchTarget.Reply.Kind.OTHER || !inFlight.remove(reply.sequence())) {
+        return;
+      }
+      if (reply.kind() == BatchTarget.Reply.Kind.REFUSED) {
+        run.refusedBatchCount.increment();
+        unsent.add(reply.sequence());
+        return;
+      }
+      acknowledgedEventCount += cycle.getEventCount(reply.sequence());
+      run.acknowledgedEventCount.add(cycle.getEventCount(reply.sequence()));
+      run.latencyMicros.recordValue(Math.max(0, measureAgeMicros(reply.sequence())));
+      run.unacknowledgedBatchCount.decrementAndGet();
+      sendBatches();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) {
+        run.failure.compareAndSet(null, cause);
+      }
+      context.close();
+    }
+  }
+}
