@@ -32,7 +32,8 @@ final class AdmissionService implements CandidateSink {
   static final int MAX_CANDIDATE_BYTES = 4 << 20;
   private static final int MAX_JOBS_PER_SIGNATURE = 16;
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
-  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration EXCLUSIVE_PERIOD = Duration.ofSeconds(5);
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(20);
   private static final long MAX_RETRY_MILLIS = 30_000;
   private static final OfferDecision ACCEPTED = new OfferDecision(true, 100);
   private static final OfferDecision DEFERRED = new OfferDecision(false, 1000);
@@ -58,7 +59,7 @@ final class AdmissionService implements CandidateSink {
     }
   }
 
-  private record Reservation(Witness witness, Instant expiresAt) {}
+  private record Reservation(Witness witness, Instant acceptedAt) {}
 
   AdmissionService(StateAccess access, NodeService nodes) {
     this.access = access;
@@ -122,7 +123,7 @@ final class AdmissionService implements CandidateSink {
     }
     ReservationKey key = ReservationKey.of(witness, offer.complete());
     Reservation reservation = reservations.get(key);
-    if (reservation != null) {
+    if (reservation != null && now.isBefore(reservation.acceptedAt().plus(EXCLUSIVE_PERIOD))) {
       return reservation.witness().equals(witness) ? ACCEPTED : DEFERRED;
     }
     OfferDecision decision;
@@ -135,7 +136,7 @@ final class AdmissionService implements CandidateSink {
               : DEFERRED;
     }
     if (decision.accepted()) {
-      reservations.put(key, new Reservation(witness, now.plus(RESERVATION_TIMEOUT)));
+      reservations.put(key, new Reservation(witness, now));
     }
     return decision;
   }
@@ -183,7 +184,9 @@ final class AdmissionService implements CandidateSink {
 
   private void expireReservations() {
     Instant now = access.getTime();
-    reservations.values().removeIf(reservation -> reservation.expiresAt().isBefore(now));
+    reservations
+        .values()
+        .removeIf(reservation -> reservation.acceptedAt().plus(RESERVATION_TIMEOUT).isBefore(now));
   }
 
   /** A count is dropped if its commit fails, so counts can be low but are never added twice. */
