@@ -14,7 +14,13 @@ public enum SqlEngine {
   public static final String DATABASE = "woodvale";
 
   public String formatUrl(Address address, String database) {
-    return "jdbc:" + name().toLowerCase(Locale.ROOT) + "://" + address + "/" + database;
+    return "jdbc:"
+        + name().toLowerCase(Locale.ROOT)
+        + "://"
+        + address
+        + "/"
+        + database
+        + (this == MARIADB ? "?sslMode=disable" : "");
   }
 
   /** Returns the statements that create one flow's tables. */

@@ -14,6 +14,8 @@ public final class Hooks {
               ROOT + "jdbc",
               "org.postgresql.Driver",
               "org.mariadb.jdbc.Driver",
+              "org.mariadb.jdbc.NonRegisteringDriver",
+              "org.mariadb.jdbc.MariaDb",
               "com.mysql.cj.jdbc.NonRegisteringDriver"),
           Hook.forBootstrap(
               "jdk-concurrent",

@@ -98,6 +98,18 @@ final class AdviceMethod {
     return false;
   }
 
+  /**
+   * Whether a pattern has the whole descriptor, which is the only way to select a bridge method.
+   */
+  boolean matchesExactly(String methodName, String methodDescriptor) {
+    for (String pattern : methodPatterns) {
+      if (pattern.equals(methodName.concat(methodDescriptor))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Type getReturnType() {
     return Type.getReturnType(descriptor);
   }

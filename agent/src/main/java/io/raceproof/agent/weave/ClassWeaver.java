@@ -17,8 +17,7 @@ import org.objectweb.asm.tree.MethodNode;
 /** Applies one hook's advice to one class. Methods without advice are copied unparsed. */
 final class ClassWeaver extends ClassVisitor {
   private static final int MAJOR_VERSION_OFFSET = 6;
-  private static final int SKIPPED_METHODS =
-      Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE | Opcodes.ACC_BRIDGE;
+  private static final int SKIPPED_METHODS = Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
 
   private final Map<String, Type> fieldTypes = new HashMap<>();
   private final MethodWeaver.Owner owner;
@@ -77,7 +76,10 @@ final class ClassWeaver extends ClassVisitor {
     MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
     List<AdviceMethod> matching = new ArrayList<>();
     for (AdviceMethod advice : adviceMethods) {
-      if ((access & SKIPPED_METHODS) == 0 && advice.matches(name, descriptor)) {
+      if ((access & SKIPPED_METHODS) == 0
+          && ((access & Opcodes.ACC_BRIDGE) == 0
+              ? advice.matches(name, descriptor)
+              : advice.matchesExactly(name, descriptor))) {
         matching.add(advice);
       }
     }

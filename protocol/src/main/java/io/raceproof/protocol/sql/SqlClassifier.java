@@ -116,7 +116,12 @@ public final class SqlClassifier {
     List<String> labels = execution.result().columns();
     Map<String, Integer> identifiers = new LinkedHashMap<>();
     for (int index = 0; index < labels.size(); index++) {
-      ColumnReference column = new ColumnReference(0, labels.get(index));
+      ColumnReference column =
+          new ColumnReference(
+              0,
+              SqlResult.GENERATED_KEY_LABELS.contains(labels.get(index))
+                  ? "id"
+                  : labels.get(index));
       if (outputs.size() == labels.size() && outputs.get(index).form() == Output.Form.COLUMN) {
         column = outputs.get(index).columns().get(0);
       }

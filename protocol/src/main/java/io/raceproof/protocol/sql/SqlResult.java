@@ -3,6 +3,7 @@ package io.raceproof.protocol.sql;
 import io.raceproof.protocol.codec.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,9 @@ public record SqlResult(
 
   /** The SQLSTATE of a write whose transaction did not commit. */
   public static final String TRANSACTION_ROLLBACK = "40000";
+
+  /** The labels that the drivers of MariaDB and MySQL give a generated key, whatever its column. */
+  public static final Set<String> GENERATED_KEY_LABELS = Set.of("insert_id", "generated_key");
 
   public static SqlResult ofUpdateCount(long updateCount) {
     return new SqlResult("", updateCount, false, List.of(), List.of());

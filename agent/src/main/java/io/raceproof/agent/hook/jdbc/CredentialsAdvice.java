@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.jdbc;
 
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.CONNECT;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.MARIADB;
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.MARIADB_4;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.MYSQL;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.POSTGRESQL;
 
@@ -16,8 +17,9 @@ final class CredentialsAdvice {
   private CredentialsAdvice() {}
 
   @Advice.Before(
-      type = {POSTGRESQL, MARIADB, MYSQL},
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
       method = CONNECT,
+      optional = true,
       replaceArgument = 1)
   static @Nullable Properties replaceCredentials(
       @Advice.Argument(1) @Nullable Properties original) {

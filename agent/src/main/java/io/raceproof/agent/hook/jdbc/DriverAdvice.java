@@ -20,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class DriverAdvice {
   static final String POSTGRESQL = "org.postgresql.Driver";
   static final String MARIADB = "org.mariadb.jdbc.Driver";
+  static final String MARIADB_4 = "org.mariadb.jdbc.NonRegisteringDriver";
   static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver";
+
+  /** In MariaDB's driver, this is a bridge to a method whose return type no proxy can have. */
   static final String CONNECT =
       "connect(Ljava/lang/String;Ljava/util/Properties;)Ljava/sql/Connection;";
 
   private DriverAdvice() {}
 
   @Advice.Before(
-      type = {POSTGRESQL, MARIADB, MYSQL},
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
       method = CONNECT,
+      optional = true,
       replaceArgument = 0)
   static String redirectUrl(@Advice.Argument(0) String text) throws UnknownHostException {
     JdbcUrl url = JdbcUrl.parseUrl(text);
@@ -50,8 +54,9 @@ final class DriverAdvice {
   }
 
   @Advice.After(
-      type = {POSTGRESQL, MARIADB, MYSQL},
-      method = CONNECT)
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
+      method = CONNECT,
+      optional = true)
   static @Nullable Connection wrapConnection(
       @Advice.Argument(0) String text, @Advice.Return @Nullable Connection connection)
       throws SQLException, UnknownHostException {
@@ -65,5 +70,13 @@ final class DriverAdvice {
     }
     return (Connection)
         new ConnectionHandler(connection, new Session(connection, url)).createProxy();
+  }
+
+  @Advice.After(
+      type = {"org.mariadb.jdbc.MariaDbDataSource", "org.mariadb.jdbc.MariaDbPoolDataSource"},
+      method = {"getConnection", "getPooledConnection", "getXAConnection"},
+      optional = true)
+  static void countBypassingConnection() {
+    SqlCommand.countUnwatched("connection from MariaDB's own DataSource");
   }
 }

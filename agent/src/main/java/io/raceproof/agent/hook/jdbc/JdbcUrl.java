@@ -67,8 +67,10 @@ record JdbcUrl(String product, String host, int port, String database, String qu
 
   String toSandboxUrl() {
     String options =
-        Stream.of(query.split("&", -1))
-            .filter(JdbcUrl::appliesInSandbox)
+        Stream.concat(
+                Stream.of(query.split("&", -1)).filter(JdbcUrl::appliesInSandbox),
+                product.equals("mariadb") ? Stream.of("sslMode=disable") : Stream.empty())
+            .filter(option -> !option.isEmpty())
             .collect(Collectors.joining("&"));
     return "jdbc:"
         + product

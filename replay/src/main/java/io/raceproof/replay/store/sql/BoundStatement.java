@@ -180,7 +180,6 @@ record BoundStatement(
         : new Output(Output.Form.OTHER, List.of());
   }
 
-  /** MySQL's drivers label the generated key with a name of their own. */
   private String resolveInsertColumn(String label) {
     List<Table.Column> columns = getTarget().table().columns();
     if (label.startsWith("#")) {
@@ -190,7 +189,7 @@ record BoundStatement(
           .findFirst()
           .orElse(label);
     }
-    return label.equals("insert_id") || label.equals("generated_key")
+    return SqlResult.GENERATED_KEY_LABELS.contains(label)
         ? columns.stream()
             .filter(column -> column.fallback() == Table.Fallback.SEQUENCE)
             .map(Table.Column::name)

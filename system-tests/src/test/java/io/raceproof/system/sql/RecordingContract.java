@@ -1,0 +1,147 @@
+package io.raceproof.system.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.sql.SqlResult;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** What the JDBC hook records, and that the application sees no difference, on every driver. */
+abstract class RecordingContract extends SqlFixture {
+  RecordingContract(String product) {
+    super(product);
+  }
+
+  @Test
+  void applicationStillReadsEveryCapturedRow() {
+    List<Integer> quantities = new ArrayList<>();
+    List<Event> commands =
+        recorder.recordCommands(
+            () -> {
+              try (PreparedStatement query =
+                  production.prepareStatement(
+                      "SELECT id, quantity FROM stock WHERE sku IN (?, ?) ORDER BY id")) {
+                query.setString(1, "A");
+                query.setString(2, "B");
+                assertThat(query.getConnection()).isEqualTo(production);
+                // PostgreSQL's driver switches to binary transfer at the sixth execution.
+                for (int execution = 0; execution < 7; execution++) {
+                  quantities.clear();
+                  for (ResultSet rows = query.executeQuery(); rows.next(); ) {
+                    quantities.add(rows.getInt(2));
+                  }
+                  assertThat(quantities).containsExactly(4, 9);
+                }
+              }
+            });
+    assertThat(commands)
+        .hasSize(7)
+        .allSatisfy(
+            command -> {
+              assertThat(SqlResult.decodeAll(command.operation().response()))
+                  .hasToString("[(id=7, quantity=4), (id=8, quantity=9)]");
+              assertThat(describeAccesses(command))
+                  .containsExactly(
+                      "READ stock:sku=A", "READ stock:sku=B", "READ stock:id=7", "READ stock:id=8");
+            });
+  }
+
+  @Test
+  void streamedResultIsCountedAndLeftIntact() {
+    List<String> skus = new ArrayList<>();
+    recorder.recordCommands(
+        () -> {
+          production.setAutoCommit(false);
+          try (Statement query = production.createStatement()) {
+            query.setFetchSize(product.equals("mysql") ? Integer.MIN_VALUE : 1);
+            for (ResultSet rows = query.executeQuery("SELECT sku FROM stock ORDER BY id");
+                rows.next(); ) {
+              skus.add(rows.getString(1));
+            }
+          }
+        });
+    assertThat(skus).containsExactly("A", "B");
+    assertThat(recorder.getUnwatched()).singleElement().asString().contains("streamed");
+  }
+
+  @Test
+  void commitCarriesTheBatchButNotWritesAfterARolledBackSavepoint() {
+    List<Event> commands =
+        recorder.recordCommands(
+            () -> {
+              production.setAutoCommit(false);
+              try (PreparedStatement update =
+                  production.prepareStatement("UPDATE stock SET quantity = 0 WHERE id = ?")) {
+                for (int id : new int[] {7, 99}) {
+                  update.setInt(1, id);
+                  update.addBatch();
+                }
+                update.executeBatch();
+              }
+              Savepoint savepoint = production.setSavepoint();
+              execute(production, "DELETE FROM stock WHERE id = 8");
+              production.rollback(savepoint);
+              production.setAutoCommit(true);
+            });
+    assertThat(commands.stream().map(SqlFixture::describeAccesses))
+        .containsExactly(
+            List.of("FAILED_CLAIM stock:id=99"),
+            List.of(),
+            List.of("FAILED_CLAIM stock:id=8"),
+            List.of("WRITE stock:id=7"));
+  }
+
+  @Test
+  void generatedKeyIsRecordedAndStillReturned() {
+    AtomicLong key = new AtomicLong();
+    List<Event> commands =
+        recorder.recordCommands(
+            () -> {
+              try (Statement insert = production.createStatement()) {
+                insert.executeUpdate(
+                    "INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'open')",
+                    Statement.RETURN_GENERATED_KEYS);
+                ResultSet keys = insert.getGeneratedKeys();
+                assertThat(keys.next()).isTrue();
+                key.set(keys.getLong(1));
+              }
+            });
+    assertThat(describeAccesses(commands.get(0)))
+        .containsExactly("APPEND orders:customer_id=5", "APPEND orders:id=" + key);
+  }
+
+  @Test
+  void duplicateKeyIsAFailedClaim() {
+    Event insert = recordRequest(production, "INSERT INTO rates (country) VALUES ('DE')").get(0);
+    assertThat(describeAccesses(insert)).containsExactly("FAILED_CLAIM rates:country=DE");
+    assertThat(SqlResult.decodeAll(insert.operation().response()))
+        .containsExactly(SqlResult.ofError(SqlResult.UNIQUE_VIOLATION));
+  }
+
+  @Test
+  void secretsAreRedactedInLiteralsResultsAndKeys() {
+    List<Event> commands =
+        recordRequest(
+            production,
+            "SELECT password AS p FROM customers WHERE password = 'hunter22'",
+            "SELECT * FROM customers WHERE concat(password, '') = 'hunter22'",
+            "INSERT INTO notes VALUES (5, 'card 4111111111111111') /* hunter22 */",
+            "SELECT body FROM notes");
+    assertThat(commands.toString())
+        .contains("ann@shop", "card ")
+        .doesNotContain("hunter22", "4111111111111111");
+  }
+
+  @Test
+  void unparsedStatementIsCountedWithoutItsValues() {
+    recordRequest(production, "SELECT abs(-12345)");
+    assertThat(recorder.getUnwatched()).containsExactly("unparsed SQL: SELECT abs(-?)");
+  }
+}

@@ -1,0 +1,125 @@
+package io.raceproof.system.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.replay.store.Seed;
+import io.raceproof.replay.store.UnknownRead;
+import io.raceproof.replay.store.sql.SqlDriver;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A seed reproduces the recorded results, and every read beyond them is reported, on every engine.
+ */
+abstract class SeedingContract extends RecordingContract {
+  SeedingContract(String product) {
+    super(product);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM customers WHERE email = 'ann@shop'",
+        "SELECT id, quantity FROM stock WHERE sku = 'A'; UPDATE stock SET quantity = 3 WHERE id = 7; SELECT * FROM stock WHERE id = 7",
+        "UPDATE stock SET quantity = quantity - 3 WHERE sku = 'A'; SELECT quantity FROM stock WHERE sku = 'A'",
+        "UPDATE stock SET quantity = quantity - 3 WHERE sku = 'A' AND quantity >= 3",
+        "UPDATE stock SET reserved = reserved + 1 WHERE sku = 'A' AND reserved + 1 <= quantity",
+        "SELECT count(*) FROM orders WHERE customer_id = 5 AND status <> 'void'",
+        "SELECT sum(amount) FROM orders WHERE customer_id = 5; SELECT * FROM orders WHERE id = 1001",
+        "SELECT status, count(*), sum(amount) FROM orders WHERE customer_id = 5 GROUP BY status",
+        "SELECT max(amount) FROM orders WHERE customer_id = 5",
+        "SELECT EXISTS (SELECT 1 FROM orders WHERE customer_id = 5) AS found",
+        "SELECT count(*) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE c.email = 'ann@shop'",
+        "SELECT c.tier, o.amount FROM customers c LEFT JOIN orders o ON o.customer_id = c.id WHERE c.email = 'ann@shop'",
+        "BEGIN; INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'open'); SELECT count(*), sum(amount) FROM orders WHERE customer_id = 5; COMMIT",
+        "SELECT amount FROM orders WHERE customer_id = 5; DELETE FROM orders WHERE customer_id = 5; SELECT count(*) FROM orders WHERE customer_id = 5",
+        "INSERT INTO stock (sku, quantity, reserved) VALUES ('A', 1, 0); SELECT id FROM stock WHERE sku = 'A'",
+        "INSERT INTO notes VALUES (5, 'a'); SELECT * FROM notes"
+      })
+  void everyResetReproducesTheRecordedResults(String script) throws IOException {
+    String[] statements = script.split("; ", -1);
+    List<Event> recorded = recordRequest(production, statements);
+    Seed seed = deriveSeed(recorded);
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      seed.resetStores();
+      List<Event> run = recordRequest(sandbox, statements);
+      assertThat(describeResults(run)).isEqualTo(describeResults(recorded));
+      assertThat(seed.findUnknownReads(run)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      SELECT quantity FROM stock WHERE id = 7 | SELECT reserved FROM stock WHERE id = 7 | column reserved
+      SELECT quantity FROM stock WHERE id = 7 | SELECT quantity FROM stock WHERE id = 8 | rows stock:id=8
+      SELECT quantity FROM stock WHERE id = 7 | UPDATE customers SET tier = 'gold' WHERE id = 5 | rows customers:id=5
+      SELECT sum(amount) FROM orders WHERE customer_id = 5 | SELECT count(*) FROM orders WHERE customer_id = 5 | rows orders:customer_id=5
+      SELECT count(*) FROM orders WHERE customer_id = 5 | SELECT sum(amount) FROM orders WHERE customer_id = 5 | column amount
+      UPDATE stock SET quantity = quantity - 1 WHERE id = 7 | SELECT quantity FROM stock WHERE id = 7 | column quantity
+      """)
+  void readOfAPlaceholderOrOfUnrecordedRowsIsReported(
+      String recorded, String replayed, String expectedReason) throws IOException {
+    Seed seed = deriveSeed(recordRequest(production, recorded));
+    assertThat(seed.findUnknownReads(recordRequest(sandbox, replayed)))
+        .extracting(UnknownRead::reason)
+        .singleElement()
+        .asString()
+        .contains(expectedReason);
+  }
+
+  @Test
+  void recordingOverridesTheSnapshotWhichSuppliesTheRest() throws Exception {
+    execute(production, "UPDATE rates SET percent = 16 WHERE country = 'DE'");
+    Seed seed =
+        deriveSeed(recordRequest(production, "SELECT percent FROM rates WHERE country = 'DE'"));
+    List<Event> run = recordRequest(sandbox, "SELECT percent FROM rates");
+    assertThat(describeResults(run)).containsExactly("(percent=16), (percent=20)");
+    assertThat(seed.findUnknownReads(run)).isEmpty();
+  }
+
+  @Test
+  void resolvedWritesNameTheSnapshotsRows() throws IOException {
+    String[] statements = {
+      "SELECT id FROM stock WHERE sku = 'A'",
+      "SELECT id FROM orders WHERE customer_id = 5 AND status = 'new'",
+      "BEGIN",
+      "UPDATE stock SET quantity = quantity - 1 WHERE sku = 'A'",
+      "INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'new')",
+      "COMMIT"
+    };
+    Seed seed = deriveSeed(recordRequest(production, statements));
+    List<Event> run = seed.resolveAccesses(recordRequest(sandbox, statements));
+    List<String> keys =
+        sandboxStores.snapshotState().entries().stream().map(entry -> entry.key().key()).toList();
+    assertThat(keys)
+        .map(io.raceproof.replay.store.GeneratedKeys::maskText)
+        .containsExactly("customers:id=5", "orders:id=<id>", "stock:id=7");
+    assertThat(describeAccesses(run.get(run.size() - 1)))
+        .containsExactly(
+            "INCREMENT stock:id=7 quantity",
+            "APPEND " + keys.get(1),
+            "APPEND orders:customer_id=5");
+  }
+
+  private Seed deriveSeed(List<Event> recorded) throws IOException {
+    Seed seed =
+        sandboxStores.deriveSeed(
+            List.of(new Trace(recorded.get(0).position().traceId(), recorded)), event -> true);
+    seed.resetStores();
+    return seed;
+  }
+
+  private static List<String> describeResults(List<Event> commands) {
+    return commands.stream().map(new SqlDriver()::describeResult).toList();
+  }
+}

@@ -1,0 +1,165 @@
+package io.raceproof.system.sql;
+
+import io.raceproof.agent.hook.jdbc.JdbcRecorder;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.sql.SqlDialect;
+import io.raceproof.protocol.sql.SqlIdentity;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.replay.store.StoreEnvironment;
+import io.raceproof.replay.store.StoreSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A production server and a sandbox's private server of one engine, each with a recorded
+ * connection.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class SqlFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE customers (id BIGINT PRIMARY KEY, email VARCHAR(40) NOT NULL UNIQUE,
+        password VARCHAR(40), premium BOOLEAN NOT NULL, joined_at TIMESTAMP(6) NOT NULL,
+        tier VARCHAR(8) NOT NULL CHECK (tier IN ('gold', 'basic')));
+      CREATE TABLE orders (id SERIAL PRIMARY KEY, customer_id BIGINT NOT NULL,
+        amount DECIMAL(10, 2) NOT NULL, status VARCHAR(8) NOT NULL,
+        FOREIGN KEY (customer_id) REFERENCES customers (id));
+      CREATE TABLE stock (id SERIAL PRIMARY KEY, sku VARCHAR(8) NOT NULL UNIQUE,
+        quantity INT NOT NULL CHECK (quantity >= 0), reserved INT NOT NULL);
+      CREATE TABLE notes (customer_id BIGINT, body VARCHAR(40));
+      CREATE TABLE rates (country CHAR(2) PRIMARY KEY, percent INT);
+      """;
+
+  final String product;
+  JdbcRecorder recorder;
+  StoreSet sandboxStores;
+  Connection production;
+  Connection sandbox;
+  SqlIdentity identity;
+  private StoreSet productionStores;
+
+  SqlFixture(String product) {
+    this.product = product;
+  }
+
+  @BeforeAll
+  void startServers(@TempDir Path directory) throws Exception {
+    recorder = new JdbcRecorder(directory);
+    Files.writeString(directory.resolve("V2__tables.sql"), "\uFEFF" + SCHEMA.replace("\n", "\r\n"));
+    Files.writeString(
+        directory.resolve("V10__rates.sql"), "INSERT INTO rates VALUES ('DE', 19), ('FR', 20);");
+    var service =
+        new ServiceEntry(
+            List.of(),
+            Map.of(),
+            directory.toString(),
+            null,
+            null,
+            Duration.ZERO,
+            Map.of(),
+            Map.of("sh*", "."));
+    var environment = new StoreEnvironment(directory, Map.of("shop", service));
+    identity =
+        new SqlIdentity(
+            product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
+            "127.0.0.1",
+            1,
+            "shop");
+    productionStores = new StoreSet(environment);
+    sandboxStores = new StoreSet(environment);
+    production = openConnection(productionStores);
+    sandbox = openConnection(sandboxStores);
+  }
+
+  @BeforeEach
+  void loadProductionRows() throws SQLException {
+    production.setAutoCommit(true);
+    execute(
+        production,
+        "DELETE FROM orders",
+        "DELETE FROM customers",
+        "DELETE FROM stock",
+        "DELETE FROM notes",
+        "INSERT INTO customers VALUES (5, 'ann@shop', 'hunter22', true, '2027-01-02 03:04:05.25', 'gold')",
+        "INSERT INTO orders VALUES (1001, 5, 10.50, 'open'), (1002, 5, 20, 'open'), (1003, 5, 7, 'void')",
+        "INSERT INTO stock VALUES (7, 'A', 4, 1), (8, 'B', 9, 0)");
+  }
+
+  @AfterAll
+  void stopServers() throws IOException {
+    productionStores.close();
+    sandboxStores.close();
+  }
+
+  /**
+   * Returns the commands of one request, as if every server had the address of {@link #identity}.
+   */
+  List<Event> recordRequest(Connection connection, String... statements) {
+    recorder.setRedaction(connection.equals(production));
+    return recorder.recordCommands(() -> execute(connection, statements)).stream()
+        .map(event -> event.withOperation(event.operation().withTarget(identity.toString())))
+        .toList();
+  }
+
+  static List<String> describeAccesses(Event event) {
+    return event.accesses().stream()
+        .map(
+            access ->
+                (access.type() + " " + access.resource().key() + " " + access.resource().field())
+                    .strip())
+        .toList();
+  }
+
+  /** Ignores duplicate keys. */
+  static void execute(Connection connection, String... statements) throws SQLException {
+    for (String sql : statements) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(sql);
+      } catch (SQLException e) {
+        if (!e.getMessage().toLowerCase(Locale.ROOT).contains("duplicate")) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Connection openConnection(StoreSet stores) throws IOException, SQLException {
+    var session = new SqlSession(new SqlSession.Server("", product, "", List.of()), 0, false);
+    int port =
+        stores
+            .prepareStore(
+                new Operation(
+                    Protocol.SQL,
+                    identity.toString(),
+                    Bytes.EMPTY,
+                    Bytes.EMPTY,
+                    Completion.PENDING,
+                    session.toBytes()))
+            .privatePort();
+    return JdbcRecorder.openConnection(
+        "jdbc:"
+            + product
+            + "://127.0.0.1:"
+            + port
+            + "/shop"
+            + (product.equals("mariadb") ? "?sslMode=disable" : ""));
+  }
+}
