@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The JVM inside a sandbox, which holds the replay engine and starts the services and private
@@ -122,8 +123,8 @@ public final class SandboxHost {
   }
 
   private static void exitWithFailure(Thread thread, Throwable failure) {
-    System.getLogger(SandboxHost.class.getName())
-        .log(System.Logger.Level.ERROR, "sandbox thread " + thread.getName() + " failed", failure);
+    LoggerFactory.getLogger(SandboxHost.class)
+        .error("sandbox thread " + thread.getName() + " failed", failure);
     System.exit(1);
   }
 

@@ -51,6 +51,7 @@ public final class QuiescenceDetector {
     while (true) {
       boolean activeThreadsWait = activeThreads.keySet().stream().allMatch(KernelThread::isWaiting);
       if (activeThreadsWait && scanThreads()) {
+        table.confirmListing();
         return true;
       }
       long elapsedNanos = System.nanoTime() - startNanos;

@@ -13,30 +13,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
- * The threads of this process and its descendants, except the owning thread and the JVMs' own
- * background threads. Confined to the thread that created it.
+ * The threads of this process and its descendants, except the owning thread. JIT compiler threads
+ * count too: they hold locks that class loading waits for. Confined to the thread that created it.
  */
 final class ThreadTable {
   private static final long UNRELATED = -1;
   private static final Path PROC = Path.of("/proc");
 
-  /** No Java thread waits for these. The kernel truncates names to 15 characters. */
-  private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("C[12] CompilerThre|VM Periodic Tas|Signal Dispatch|Notification Th");
-
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
   private final Path ownerDirectory;
   private final Map<Path, KernelThread> threads = new LinkedHashMap<>();
-  private final Set<Path> backgroundThreads = new HashSet<>();
 
   /** For each process id, the id of its ancestor that is a child of this process. */
   private final Map<String, Long> rootIds = new HashMap<>();
 
   private Set<Long> excludedRootIds = Set.of();
-  private String lastCreatedId = "";
+  private String listedNewestId = "";
+  private String confirmedNewestId = "";
 
   ThreadTable() throws IOException {
     ownerDirectory = PROC.resolve("thread-self").toRealPath();
@@ -52,7 +47,7 @@ final class ThreadTable {
       return false;
     }
     excludedRootIds = childProcessIds;
-    lastCreatedId = "";
+    confirmedNewestId = "";
     return true;
   }
 
@@ -61,10 +56,10 @@ final class ThreadTable {
     // The last field is the newest thread id in this PID namespace, or 0 if the kernel omits it.
     String loadAverage = KernelThread.readText(PROC.resolve("loadavg")).strip();
     String createdId = loadAverage.substring(loadAverage.lastIndexOf(' ') + 1);
-    if (createdId.equals(lastCreatedId) && createdId.length() > 1) {
+    if (createdId.equals(confirmedNewestId) && createdId.length() > 1) {
       return false;
     }
-    lastCreatedId = createdId;
+    listedNewestId = createdId;
     Set<String> processIds = listIds(PROC);
     rootIds.keySet().retainAll(processIds);
     Set<Path> directories = new HashSet<>();
@@ -79,7 +74,7 @@ final class ThreadTable {
     retainThreads(directories);
     boolean discovered = false;
     for (Path directory : directories) {
-      if (!threads.containsKey(directory) && !backgroundThreads.contains(directory)) {
+      if (!threads.containsKey(directory)) {
         addThread(directory);
         discovered = true;
       }
@@ -87,8 +82,15 @@ final class ThreadTable {
     return discovered;
   }
 
+  /**
+   * Declares the latest listing complete. Only quiescence shows that, because the kernel allocates
+   * a thread's id before the thread appears in procfs.
+   */
+  void confirmListing() {
+    confirmedNewestId = listedNewestId;
+  }
+
   private void retainThreads(Set<Path> directories) throws IOException {
-    backgroundThreads.retainAll(directories);
     for (var entries = threads.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Path, KernelThread> entry = entries.next();
       if (entry.getValue().hasExited() || !directories.contains(entry.getKey())) {
@@ -99,11 +101,8 @@ final class ThreadTable {
   }
 
   private void addThread(Path directory) {
-    if (BACKGROUND_NAME.matcher(KernelThread.readText(directory.resolve("comm"))).lookingAt()) {
-      backgroundThreads.add(directory);
-      return;
-    }
-    boolean inJvm = KernelThread.readText(directory.resolve("../../comm")).startsWith("java");
+    boolean inJvm =
+        KernelThread.readText(directory.resolve("../../comm")).matches("(java|keytool)\n");
     try {
       threads.put(directory, new KernelThread(directory, inJvm, buffer));
     } catch (IOException e) {

@@ -1,15 +1,16 @@
 package io.raceproof.replay.router;
 
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A TCP server with one thread for each connection. It runs until its process exits. */
 public final class LoopbackServer {
-  private static final System.Logger LOGGER = System.getLogger(LoopbackServer.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoopbackServer.class);
   private static final int BACKLOG = 1024;
 
   /** Serves one connection, which is closed afterwards. */
@@ -30,7 +31,7 @@ public final class LoopbackServer {
               threads.execute(() -> serveAndClose(socket, handler));
             }
           } catch (IOException e) {
-            LOGGER.log(Level.WARNING, "cannot accept on port " + listener.getLocalPort(), e);
+            LOGGER.warn("cannot accept on port " + listener.getLocalPort(), e);
           }
         });
     return listener.getLocalPort();
@@ -41,7 +42,7 @@ public final class LoopbackServer {
       socket.setTcpNoDelay(true);
       handler.serveConnection(socket);
     } catch (IOException e) {
-      LOGGER.log(Level.DEBUG, "a sandbox connection ended", e);
+      LOGGER.debug("a sandbox connection ended", e);
     }
   }
 }

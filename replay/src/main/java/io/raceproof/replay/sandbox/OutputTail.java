@@ -40,7 +40,9 @@ final class OutputTail {
         new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8))) {
       for (String line; (line = reader.readLine()) != null; ) {
         SandboxLog.printLine(service, line);
-        if (!line.isBlank() && !line.startsWith("\t")) {
+        if (!line.isBlank()
+            && !line.startsWith("\t")
+            && !line.startsWith("Picked up JAVA_TOOL_OPTIONS")) {
           addLine(line);
         }
       }

@@ -6,7 +6,6 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.isolation.Isolation;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Leases jobs from a {@link ReplayQueue} and replays each in a sandbox slot.
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * the job runs again. Thread-safe.
  */
 public final class SandboxWorker implements AutoCloseable {
-  private static final System.Logger LOGGER = System.getLogger(SandboxWorker.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(SandboxWorker.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long RENEWAL_INTERVAL_MILLIS = 2000;
   private static final long RETRY_INTERVAL_MILLIS = 500;
@@ -108,7 +109,7 @@ public final class SandboxWorker implements AutoCloseable {
               .flatMap(slot -> slot.getWarmServices().stream())
               .collect(Collectors.toSet()));
     } catch (IOException | RuntimeException e) {
-      LOGGER.log(Level.DEBUG, "cannot lease a replay job", e);
+      LOGGER.debug("cannot lease a replay job", e);
       return null;
     }
   }
@@ -137,10 +138,7 @@ public final class SandboxWorker implements AutoCloseable {
           completedJobCount.incrementAndGet();
           return;
         } catch (IOException e) {
-          LOGGER.log(
-              attempt == MAX_DELIVERY_ATTEMPTS ? Level.WARNING : Level.DEBUG,
-              "cannot deliver the verdict of job " + job.jobId(),
-              e);
+          LOGGER.debug("cannot deliver the verdict of job " + job.jobId(), e);
           Thread.sleep(RETRY_INTERVAL_MILLIS);
         }
       }
@@ -157,7 +155,7 @@ public final class SandboxWorker implements AutoCloseable {
         try {
           queue.renewLease(workerId, jobId);
         } catch (IOException | RuntimeException e) {
-          LOGGER.log(Level.DEBUG, "cannot renew the lease of job " + jobId, e);
+          LOGGER.debug("cannot renew the lease of job " + jobId, e);
         }
       }
     }
@@ -174,7 +172,7 @@ public final class SandboxWorker implements AutoCloseable {
             }
           });
     } catch (RejectedExecutionException e) {
-      LOGGER.log(Level.DEBUG, "the worker closed before a task started", e);
+      LOGGER.debug("the worker closed before a task started", e);
     }
   }
 
