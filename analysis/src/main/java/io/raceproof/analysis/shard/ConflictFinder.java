@@ -5,7 +5,9 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs each access with the latest conflicting access of every variant on its resource, so that
@@ -17,11 +19,21 @@ final class ConflictFinder {
   static final long DETACHED_DELAY_MICROS = 2_000_000;
 
   private static final int MAX_VARIANT_COUNT = 256;
+  private static final int PREFETCH_COUNT = 64;
+  private static final int PATTERN_SLOT_COUNT = 4096;
+  private static final int PARTICIPANT_CACHE_SIZE = 256;
 
   private final AccessLog log;
   private final ListHeads heads;
   private final long horizonMicros;
   private final Consumer<Conflict> consumer;
+
+  /** The latest end of a detached access, by pattern. A collision only lengthens a scan. */
+  private final long[] detachedEndMicros = new long[PATTERN_SLOT_COUNT];
+
+  /** On a hot key, one access is the partner of several that follow it closely. */
+  private final @Nullable Participant[] recentParticipants =
+      new Participant[PARTICIPANT_CACHE_SIZE];
 
   // The variants that the current scan has met. Each keeps the entries of two traces, so that an
   // access finds a partner outside its own.
@@ -45,8 +57,16 @@ final class ConflictFinder {
 
   /** Reports the conflicts of {@code current} with the participants passed before it. */
   void findConflicts(Participant current) {
+    if (current.index() % PREFETCH_COUNT == 0) {
+      prefetchLists(current.index());
+    }
     AccessRecord access = current.access();
-    log.setVariantId(current.index(), current.getVariantId());
+    recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;
+    if (access.site().detached()) {
+      int slot = getPatternSlot(access);
+      detachedEndMicros[slot] = Math.max(detachedEndMicros[slot], access.position().endMicros());
+    }
+    log.setVariantId(current.index(), current.variantId());
     for (long index : current.concurrentIndexes()) {
       AccessRecord other = log.getAccess(index);
       if ((current.isWrite() || other.type().isWrite()) && access.overlapsField(other)) {
@@ -62,10 +82,16 @@ final class ConflictFinder {
     }
   }
 
+  private void prefetchLists(long fromIndex) {
+    long[] listIds = new long[(int) Math.min(PREFETCH_COUNT, log.getNextIndex() - fromIndex)];
+    Arrays.setAll(listIds, offset -> Hashing.mixBits(log.getKeyHash(fromIndex + offset)));
+    heads.prefetchSlots(listIds, listIds.length);
+  }
+
   private void updateLists(Participant current, long resourceHash, AccessLog.Link link) {
     long readListId = resourceHash & ~1L;
     long writeListId = resourceHash | 1;
-    scanList(current, writeListId, link, current.isWrite());
+    scanList(current, writeListId, link, current.access().type() == AccessType.WRITE);
     if (current.isWrite()) {
       scanList(current, readListId, link, false);
     }
@@ -77,9 +103,7 @@ final class ConflictFinder {
     Position position = current.getPosition();
     long horizonStartMicros = position.endMicros() - horizonMicros;
     long fromMicros =
-        current.access().site().detached()
-            ? horizonStartMicros
-            : Math.min(position.traceStartMicros(), position.startMicros() - DETACHED_DELAY_MICROS);
+        current.access().site().detached() ? horizonStartMicros : findScanStart(current.access());
     // Two field accesses meet in the field's lists instead.
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variantCount = 0;
@@ -88,8 +112,8 @@ final class ConflictFinder {
         index != AccessLog.NONE;
         index = log.getLink(index, link)) {
       boolean consecutive = includeSequential && newerIndex == AccessLog.NONE;
-      long endMicros = log.getEndMicros(index);
-      if (endMicros < fromMicros && !(consecutive && endMicros >= horizonStartMicros)) {
+      if (log.endsBefore(
+          index, consecutive ? Math.min(fromMicros, horizonStartMicros) : fromMicros)) {
         return;
       }
       Retention retention = decideRetention(index, position);
@@ -99,16 +123,27 @@ final class ConflictFinder {
       }
       newerIndex = index;
       if (retention == Retention.PAIR && !(wholeKeyOnly && log.getFieldHash(index) != 0)) {
-        Conflict.Relation relation = findRelation(current.access(), log.getAccess(index));
-        if (relation != Conflict.Relation.SEQUENTIAL
-            || (consecutive && current.access().type() == AccessType.WRITE)) {
+        Participant recent = findRecentParticipant(index);
+        Conflict.Relation relation =
+            findRelation(current.access(), recent != null ? recent.access() : log.getAccess(index));
+        if (relation != Conflict.Relation.SEQUENTIAL || consecutive) {
           reportConflict(current, index, relation);
         }
       }
-      if (endMicros < fromMicros) {
-        return;
-      }
     }
+  }
+
+  /** An access from before the trace's start is a partner only if it is detached. */
+  private long findScanStart(AccessRecord access) {
+    long delayableMicros = access.position().startMicros() - DETACHED_DELAY_MICROS;
+    long traceStartMicros = access.position().traceStartMicros();
+    return detachedEndMicros[getPatternSlot(access)] < delayableMicros
+        ? traceStartMicros
+        : Math.min(traceStartMicros, delayableMicros);
+  }
+
+  private static int getPatternSlot(AccessRecord access) {
+    return (int) access.patternId() & (PATTERN_SLOT_COUNT - 1);
   }
 
   private Retention decideRetention(long index, Position current) {
@@ -139,7 +174,7 @@ final class ConflictFinder {
     long olderIndex = headIndex;
     variantCount = 0;
     while (olderIndex != AccessLog.NONE
-        && log.getEndMicros(olderIndex) > current.getPosition().endMicros()) {
+        && !log.endsBefore(olderIndex, current.getPosition().endMicros() + 1)) {
       if (decideRetention(olderIndex, current.getPosition()) == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(olderIndex, link));
       } else {
@@ -155,7 +190,8 @@ final class ConflictFinder {
   }
 
   private void reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
-    Participant other = Participant.load(log, otherIndex);
+    Participant recent = findRecentParticipant(otherIndex);
+    Participant other = recent != null ? recent : Participant.load(log, otherIndex);
     if (current.isSubsumed(other.access())
         || other.isSubsumed(current.access())
         || isCommutative(current, other)) {
@@ -165,6 +201,11 @@ final class ConflictFinder {
         other.getPosition().endMicros() <= current.getPosition().endMicros()
             ? new Conflict(other, current, relation)
             : new Conflict(current, other, relation));
+  }
+
+  private @Nullable Participant findRecentParticipant(long index) {
+    Participant recent = recentParticipants[(int) (index % PARTICIPANT_CACHE_SIZE)];
+    return recent != null && recent.index() == index ? recent : null;
   }
 
   private static Conflict.Relation findRelation(AccessRecord current, AccessRecord other) {

@@ -1,6 +1,5 @@
 package io.raceproof.analysis.shard;
 
-import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.codec.Hashing;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,13 +18,13 @@ final class HotKeyCounter {
   private long intervalStartMicros;
   private List<HotKey> hotKeys = List.of();
 
-  void countAccess(AccessRecord access) {
-    int bucket = (int) Hashing.mixBits(access.keyHash()) & (BUCKET_COUNT - 1);
+  void countAccess(long keyHash, long patternId) {
+    int bucket = (int) Hashing.mixBits(keyHash) & (BUCKET_COUNT - 1);
     if (counts[bucket] == 0) {
-      keyHashes[bucket] = access.keyHash();
-      patternIds[bucket] = access.patternId();
+      keyHashes[bucket] = keyHash;
+      patternIds[bucket] = patternId;
     }
-    counts[bucket] += keyHashes[bucket] == access.keyHash() ? 1 : -1;
+    counts[bucket] += keyHashes[bucket] == keyHash ? 1 : -1;
   }
 
   void advanceTo(long micros) {

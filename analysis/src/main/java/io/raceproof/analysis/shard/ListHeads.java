@@ -17,6 +17,10 @@ final class ListHeads {
 
   private final int[] usedSlotCounts = new int[1 << SEGMENT_BITS];
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
   ListHeads(AccessLog log) {
     this.log = log;
   }
@@ -24,6 +28,19 @@ final class ListHeads {
   long getHead(long listId) {
     long[] slots = segments[getSegmentIndex(listId)];
     return decodeHead(slots[findOffset(slots, listId) + 1]);
+  }
+
+  /**
+   * Loads the slots of {@code listIds} in a loop without dependencies, so that their cache misses
+   * overlap.
+   */
+  void prefetchSlots(long[] listIds, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      long[] slots = segments[getSegmentIndex(listIds[index])];
+      sum += slots[getHomeOffset(slots, listIds[index])];
+    }
+    prefetchedSum += sum;
   }
 
   /** Sets the head of a list and returns the previous head. */
@@ -66,8 +83,12 @@ final class ListHeads {
     return (int) (listId >>> 1) & ((1 << SEGMENT_BITS) - 1);
   }
 
+  private static int getHomeOffset(long[] slots, long listId) {
+    return 2 * (int) (((listId >>> 32) * (slots.length / 2)) >>> 32);
+  }
+
   private static int findOffset(long[] slots, long listId) {
-    int offset = 2 * (int) (((listId >>> 32) * (slots.length / 2)) >>> 32);
+    int offset = getHomeOffset(slots, listId);
     while (slots[offset + 1] != 0 && slots[offset] != listId) {
       offset = offset + 2 == slots.length ? 0 : offset + 2;
     }

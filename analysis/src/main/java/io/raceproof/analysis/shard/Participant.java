@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param first the earliest of the accesses
  * @param basis the latest read before {@code access}, preferring a read of the same field
  * @param sequenceId hash of the set of the accesses' sites and types
+ * @param variantId equal for accesses that are interchangeable in a class, of which pruning keeps
+ *     the latest
  * @param laterWrites the writes after {@code access}
  * @param concurrentIndexes the earlier log entries of the trace's concurrent branches on this key
  */
@@ -26,6 +28,7 @@ record Participant(
     AccessRecord first,
     @Nullable AccessRecord basis,
     long sequenceId,
+    long variantId,
     List<AccessRecord> laterWrites,
     List<Long> concurrentIndexes) {
   /** Bounds the cost of a trace that accesses one key in a loop. It applies in each direction. */
@@ -35,7 +38,15 @@ record Participant(
     AccessRecord access = log.getAccess(index);
     if (log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE) == AccessLog.NONE
         && log.getLink(index, AccessLog.Link.NEXT_IN_TRACE) == AccessLog.NONE) {
-      return new Participant(index, access, access, null, hashStep(access), List.of(), List.of());
+      return new Participant(
+          index,
+          access,
+          access,
+          null,
+          hashStep(access),
+          hashVariant(access, hashStep(access)),
+          List.of(),
+          List.of());
     }
     Builder builder = new Builder(index, access);
     builder.addNeighbors(log, AccessLog.Link.PREVIOUS_IN_TRACE);
@@ -51,11 +62,7 @@ record Participant(
     return access.type().isWrite();
   }
 
-  /**
-   * Accesses with equal variant ids are interchangeable in a class, so pruning keeps only the
-   * latest.
-   */
-  long getVariantId() {
+  private static long hashVariant(AccessRecord access, long sequenceId) {
     AccessSite site = access.site();
     return Hashing.combineHashes(
         Hashing.combineHashes(hashStep(access), sequenceId),
@@ -111,7 +118,14 @@ record Participant(
         sequenceId += stepHash;
       }
       return new Participant(
-          index, access, first, basis, sequenceId, laterWrites, concurrentIndexes);
+          index,
+          access,
+          first,
+          basis,
+          sequenceId,
+          hashVariant(access, sequenceId),
+          laterWrites,
+          concurrentIndexes);
     }
 
     private void addNeighbor(long neighborIndex, AccessRecord neighbor) {

@@ -1,14 +1,14 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Hashing;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
 
 /**
  * Holds accesses until the watermark passes them, then releases them by end time. Not thread-safe.
@@ -17,20 +17,23 @@ final class ReorderBuffer {
   /** Buckets of 4 ms are small enough to sort in the cache. */
   private static final int BUCKET_SHIFT = 12;
 
-  private static final Comparator<AccessRecord> END_ORDER =
-      (left, right) -> Long.compare(left.position().endMicros(), right.position().endMicros());
+  private static final int LABEL_CACHE_SIZE = 1 << 14;
 
-  private final Map<Long, List<AccessRecord>> buckets = new HashMap<>();
+  private final Map<Long, PackedAccesses> buckets = new HashMap<>();
   private final PriorityQueue<Long> bucketIds = new PriorityQueue<>();
+
+  /** Requests of one endpoint repeat their labels, so accesses share the instances. */
+  private final Label[] labelCache = new Label[LABEL_CACHE_SIZE];
+
   private long size;
 
-  void addAccess(AccessRecord access) {
+  void addAccess(AccessRecord access, AccessSite sharedSite) {
     Long bucketId = access.position().endMicros() >> BUCKET_SHIFT;
-    List<AccessRecord> bucket = buckets.computeIfAbsent(bucketId, id -> new ArrayList<>());
-    if (bucket.isEmpty()) {
+    PackedAccesses bucket = buckets.computeIfAbsent(bucketId, id -> new PackedAccesses(2));
+    if (bucket.getSize() == 0) {
       bucketIds.add(bucketId);
     }
-    bucket.add(access);
+    bucket.addAccess(access, sharedSite, internLabel(access.position().label()));
     size++;
   }
 
@@ -38,17 +41,31 @@ final class ReorderBuffer {
     return size;
   }
 
-  /** Releases the buckets that end at or before {@code micros}. */
-  void drainBefore(long micros, Consumer<AccessRecord> consumer) {
-    while (!bucketIds.isEmpty() && bucketIds.element() < micros >> BUCKET_SHIFT) {
-      drainOldestBucket(consumer);
-    }
+  boolean hasBucketBefore(long micros) {
+    return !bucketIds.isEmpty() && bucketIds.element() < micros >> BUCKET_SHIFT;
   }
 
-  void drainOldestBucket(Consumer<AccessRecord> consumer) {
-    List<AccessRecord> bucket = Objects.requireNonNull(buckets.remove(bucketIds.remove()));
-    size -= bucket.size();
-    bucket.sort(END_ORDER);
-    bucket.forEach(consumer);
+  /** Removes the oldest bucket and returns it sorted. */
+  PackedAccesses removeOldestBucket() {
+    PackedAccesses bucket = Objects.requireNonNull(buckets.remove(bucketIds.remove()));
+    size -= bucket.getSize();
+    long[] timesAndIndexes = new long[bucket.getSize()];
+    Arrays.setAll(
+        timesAndIndexes,
+        index -> ((bucket.getEndMicros(index) & ((1 << BUCKET_SHIFT) - 1)) << 32) | index);
+    Arrays.sort(timesAndIndexes);
+    PackedAccesses sorted = new PackedAccesses(bucket.getSize());
+    for (long timeAndIndex : timesAndIndexes) {
+      sorted.addCopy(bucket, (int) timeAndIndex);
+    }
+    return sorted;
+  }
+
+  private Label internLabel(Label label) {
+    int slot = (int) Hashing.mixBits(label.hashCode()) & (LABEL_CACHE_SIZE - 1);
+    if (!label.equals(labelCache[slot])) {
+      labelCache[slot] = label;
+    }
+    return labelCache[slot];
   }
 }

@@ -19,7 +19,7 @@ public final class ResourceShard {
   public static final long LOOKAHEAD_MICROS = 1_000_000;
 
   /** A log entry and its share of the hash tables, if every access has a key of its own. */
-  private static final int BYTES_PER_ACCESS = 208;
+  private static final int BYTES_PER_ACCESS = 220;
 
   private static final long MIN_CAPACITY = 4L * AccessLog.CHUNK_ENTRY_COUNT;
   private static final long MAX_CAPACITY = 1L << 30;
@@ -71,9 +71,9 @@ public final class ResourceShard {
    * with the accesses that pruning has kept.
    */
   public void addAccess(AccessRecord access) {
-    pending.addAccess(access);
+    pending.addAccess(access, profiles.registerAccess(access));
     while (pending.getSize() > capacity / 2) {
-      pending.drainOldestBucket(this::appendAccess);
+      appendOldestBucket();
     }
   }
 
@@ -83,7 +83,9 @@ public final class ResourceShard {
    */
   public void advanceTo(long micros) {
     watermarkMicros = Math.max(watermarkMicros, micros);
-    pending.drainBefore(watermarkMicros, this::appendAccess);
+    while (pending.hasBucketBefore(watermarkMicros)) {
+      appendOldestBucket();
+    }
     long pairedMicros = watermarkMicros - LOOKAHEAD_MICROS;
     pairAccessesThrough(pairedMicros);
     boundaries.advanceTo(pairedMicros);
@@ -113,29 +115,53 @@ public final class ResourceShard {
     return evictedThroughMicros;
   }
 
-  private void appendAccess(AccessRecord access) {
-    long index = log.appendAccess(access, profiles.registerAccess(access));
+  private void appendOldestBucket() {
+    PackedAccesses bucket = pending.removeOldestBucket();
+    long[] listIds = new long[2 * bucket.getSize()];
+    int listCount = 0;
+    for (int slot = 0; slot < bucket.getSize(); slot++) {
+      listIds[listCount++] = getTraceListId(bucket, slot);
+      if (bucket.getType(slot).isWrite()) {
+        listIds[listCount++] = getWriteListId(bucket, slot);
+      }
+    }
+    heads.prefetchSlots(listIds, listCount);
+    for (int slot = 0; slot < bucket.getSize(); slot++) {
+      appendAccess(bucket, slot);
+    }
+  }
+
+  private void appendAccess(PackedAccesses bucket, int slot) {
+    long index = log.appendAccess(bucket, slot);
     appendToList(
-        Hashing.combineHashes(access.keyHash(), access.position().traceId()),
+        getTraceListId(bucket, slot),
         index,
         AccessLog.Link.PREVIOUS_IN_TRACE,
         AccessLog.Link.NEXT_IN_TRACE);
-    if (access.type().isWrite()) {
+    if (bucket.getType(slot).isWrite()) {
       appendToList(
-          Hashing.mixBits(access.keyHash()),
+          getWriteListId(bucket, slot),
           index,
           AccessLog.Link.PREVIOUS_WRITE,
           AccessLog.Link.NEXT_WRITE);
     }
-    hotKeys.countAccess(access);
+    hotKeys.countAccess(bucket.getKeyHash(slot), bucket.getPatternId(slot));
     if (log.getSize() + pending.getSize() > capacity
         && log.getSize() > AccessLog.CHUNK_ENTRY_COUNT) {
       if (log.getFirstChunkEndMicros()
-          >= access.position().endMicros() - LOOKAHEAD_MICROS - horizonMicros) {
+          >= bucket.getEndMicros(slot) - LOOKAHEAD_MICROS - horizonMicros) {
         evictedThroughMicros = Math.max(evictedThroughMicros, log.getFirstChunkEndMicros());
       }
       removeFirstChunk();
     }
+  }
+
+  private static long getTraceListId(PackedAccesses bucket, int slot) {
+    return Hashing.combineHashes(bucket.getKeyHash(slot), bucket.getTraceId(slot));
+  }
+
+  private static long getWriteListId(PackedAccesses bucket, int slot) {
+    return Hashing.mixBits(bucket.getKeyHash(slot));
   }
 
   private void appendToList(

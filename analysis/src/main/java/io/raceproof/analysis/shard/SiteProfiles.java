@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The profiles of the sites and the usage of the key patterns that a shard has seen. Not
@@ -22,13 +23,29 @@ final class SiteProfiles {
   /** Sites with unbounded patterns may fill the usage table only up to this size. */
   private static final int MAX_UNBOUNDED_PATTERN_COUNT = 1 << 10;
 
+  private static final int CACHE_SIZE = 1 << 12;
+
+  // A direct-mapped cache, because each conflict looks up its sites several times.
+  private final long[] cachedSiteIds = new long[CACHE_SIZE];
+  private final @Nullable SiteProfile[] cachedProfiles = new SiteProfile[CACHE_SIZE];
   private final Map<Long, PatternUsage> usages = new HashMap<>();
   // Two generations: the sites of old builds expire when the current one fills.
   private Map<Long, SiteProfile> profiles = new HashMap<>();
   private Map<Long, SiteProfile> previousProfiles = new HashMap<>();
 
   SiteProfile getProfile(AccessRecord access) {
-    Long siteId = access.site().siteId();
+    long siteId = access.site().siteId();
+    int slot = (int) siteId & (CACHE_SIZE - 1);
+    SiteProfile profile = cachedProfiles[slot];
+    if (profile == null || cachedSiteIds[slot] != siteId) {
+      profile = loadProfile(siteId);
+      cachedProfiles[slot] = profile;
+      cachedSiteIds[slot] = siteId;
+    }
+    return profile;
+  }
+
+  private SiteProfile loadProfile(long siteId) {
     SiteProfile profile = profiles.get(siteId);
     if (profile == null) {
       profile = Objects.requireNonNullElseGet(previousProfiles.remove(siteId), SiteProfile::new);

@@ -95,8 +95,7 @@ final class WitnessSelector {
 
   /** Enum names are hashed, because their identity hashes differ between collectors. */
   static long computeClassId(Conflict conflict, ValueKind kind) {
-    long hash =
-        Hashing.combineHashes(conflict.earlier().getVariantId(), conflict.later().getVariantId());
+    long hash = Hashing.combineHashes(conflict.earlier().variantId(), conflict.later().variantId());
     hash = Hashing.combineHashes(hash, conflict.relation().name().hashCode());
     boolean redundant =
         conflict.earlier().isWrite()

@@ -17,8 +17,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * Measures one {@link ResourceShard}. CPU time includes garbage collection and compilation, but not
- * the generator.
+ * Measures one {@link ResourceShard} over the second half of a run, when by default its horizon is
+ * full. CPU time includes garbage collection and compilation, but not the generator.
  */
 @Command(
     name = "hot-key",
@@ -62,11 +62,16 @@ public final class HotKeyCommand implements Callable<Integer> {
         new ResourceShard(HORIZON_MICROS, 1L << 30, (witness, count) -> witnesses.add(witness));
     OperatingSystemMXBean system =
         (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    long excludedNanos = system.getProcessCpuTime();
+    long excludedNanos = 0;
+    long warmUpAccessCount = 0;
     long accessCount = 0;
     for (long micros = 0;
         micros <= durationMicros + 3 * ResourceShard.LOOKAHEAD_MICROS;
         micros += BATCH_MICROS) {
+      if (micros == durationMicros / 2) {
+        excludedNanos = system.getProcessCpuTime();
+        warmUpAccessCount = accessCount;
+      }
       long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       List<AccessRecord> accesses = workload.generateAccesses(StockWorkload.START_MICROS + micros);
       excludedNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
@@ -86,7 +91,7 @@ public final class HotKeyCommand implements Callable<Integer> {
     Result result =
         new Result(
             accessCount,
-            Math.round(accessCount / cpuSeconds),
+            Math.round((accessCount - warmUpAccessCount) / cpuSeconds),
             heapBytes / retainedCount,
             witnesses.size(),
             witnesses.stream()
