@@ -2,6 +2,7 @@ package io.raceproof.replay.oracle;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
@@ -23,6 +24,9 @@ final class Text {
   private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9]+");
 
   private static final Pattern RESP_LENGTH = Pattern.compile("(?m)^[$*%]\\d+\r\n");
+
+  private static final Pattern PAIR_SEPARATOR = Pattern.compile("[&;,|]");
+  private static final Pattern PAIR = Pattern.compile("([\\w.-]{1,40})=([^=]*)");
 
   private Text() {}
 
@@ -53,11 +57,11 @@ final class Text {
     return text.chars().anyMatch(Character::isDigit);
   }
 
-  /** Parses {@code text} if it is a JSON object or array. */
+  /** Parses {@code text} if it is a JSON object or array, or a list of {@code name=value} pairs. */
   static Optional<JsonNode> parseDocument(String text) {
     String stripped = text.stripLeading();
     if (!stripped.startsWith("{") && !stripped.startsWith("[")) {
-      return Optional.empty();
+      return parsePairs(text);
     }
     try {
       return Optional.of(
@@ -99,6 +103,18 @@ final class Text {
       fields.addAll(parseFields(request.uri().substring(queryIndex + 1)));
     }
     return fields;
+  }
+
+  private static Optional<JsonNode> parsePairs(String text) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    for (String pair : PAIR_SEPARATOR.split(text, -1)) {
+      Matcher matcher = PAIR.matcher(pair);
+      if (!matcher.matches() || document.has(matcher.group(1))) {
+        return Optional.empty();
+      }
+      document.put(matcher.group(1), matcher.group(2));
+    }
+    return Optional.of(document);
   }
 
   private static void collectFields(String name, JsonNode node, List<Field> fields) {

@@ -15,6 +15,7 @@ import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
@@ -127,6 +128,9 @@ final class Exploration {
       addDoubt(suspect.doubt());
       return Optional.empty();
     }
+    if (judgment instanceof Judgment.Undecided) {
+      runSurplusCalleesLive(suspect);
+    }
     if (judgment instanceof Judgment.Undecided undecided && options.recordedBuild) {
       addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
     }
@@ -205,6 +209,23 @@ final class Exploration {
                   + write.origin().service()
                   + " the settings that it has in production");
         }
+      }
+    }
+  }
+
+  /** A stubbed call that some serial run omits is judged by what its real callee does. */
+  private void runSurplusCalleesLive(RunResult suspect) {
+    for (RunStep step : suspect.operations()) {
+      boolean surplus =
+          step.execution() != RunStep.Execution.LIVE
+              && references.values().stream()
+                  .filter(reference -> reference.run().actorOrder().size() == plan.actors().size())
+                  .anyMatch(
+                      serial ->
+                          serial.operations().stream()
+                              .noneMatch(other -> other.stepKey().equals(step.stepKey())));
+      if (surplus && plan.liveSet().addCallee(step.event())) {
+        throw new LiveSetGrewException(Events.describeRoute(step.event()));
       }
     }
   }
