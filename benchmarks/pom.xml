@@ -35,6 +35,10 @@
       <version>4.4.0</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks;
 
+import io.raceproof.benchmarks.agent.AgentCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
     description = "Runs a benchmark and checks its answers.",
     subcommands = {
       IngestCommand.class,
+      AgentCommand.class,
       HotKeyCommand.class,
       ClocksCommand.class,
     })

@@ -3,6 +3,7 @@ package io.raceproof.agent.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.raceproof.emitter.LoopbackCollector;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.event.Event;
@@ -36,7 +37,14 @@ public final class InstrumentedJvm implements AutoCloseable {
       Duration.ofSeconds(Long.getLong("test.timeout.seconds", 120));
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  private final EventCollector collector = new EventCollector();
+  private final Queue<BatchHeader> headers = new ConcurrentLinkedQueue<>();
+  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+  private final LoopbackCollector collector =
+      new LoopbackCollector(
+          batch -> {
+            events.addAll(batch.decodeEvents());
+            headers.add(batch.header());
+          });
   private final Queue<String> outputLines = new ConcurrentLinkedQueue<>();
   private final Process process;
 
@@ -63,7 +71,7 @@ public final class InstrumentedJvm implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(environment);
     process = builder.start();
-    EventCollector.startDaemon(this::readOutput);
+    new Thread(this::readOutput).start();
   }
 
   /** Runs {@code mainClass} on the test class path. */
@@ -80,11 +88,11 @@ public final class InstrumentedJvm implements AutoCloseable {
   }
 
   public List<Event> getEvents() {
-    return collector.getEvents();
+    return List.copyOf(events);
   }
 
   public List<BatchHeader> getBatchHeaders() {
-    return collector.getHeaders();
+    return List.copyOf(headers);
   }
 
   public List<UnwatchedOperation> getUnwatched() {

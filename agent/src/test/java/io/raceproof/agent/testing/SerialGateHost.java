@@ -27,7 +27,7 @@ public final class SerialGateHost implements AutoCloseable {
       Collections.synchronizedList(new ArrayList<>());
 
   public SerialGateHost() throws IOException {
-    EventCollector.startDaemon(this::serveAgent);
+    new Thread(this::serveAgent).start();
   }
 
   public Map<String, String> getEnvironment() {

@@ -1,12 +1,10 @@
-package io.raceproof.agent.testing;
+package io.raceproof.emitter;
 
 import io.raceproof.protocol.batch.Batch;
-import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.wire.Frame;
 import io.raceproof.protocol.wire.FrameCodec;
 import java.io.BufferedInputStream;
@@ -17,35 +15,27 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /**
- * Speaks the collector's side of the data protocol on loopback, keeping every event. Thread-safe.
+ * The collector's side of the data protocol on loopback, for tests and benchmarks of
+ * instrumentation. It passes each batch once to a consumer and stores nothing. Thread-safe.
  */
-public final class EventCollector implements AutoCloseable {
+public final class LoopbackCollector implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final HybridClock clock = HybridClock.createSystemClock();
   private final Set<BatchId> batchIds = ConcurrentHashMap.newKeySet();
-  private final Queue<BatchHeader> headers = new ConcurrentLinkedQueue<>();
-  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+  private final Consumer<Batch> consumer;
 
-  public EventCollector() throws IOException {
+  public LoopbackCollector(Consumer<Batch> consumer) throws IOException {
+    this.consumer = consumer;
     startDaemon(this::acceptConnections);
   }
 
   public String getAddress() {
     return "127.0.0.1:" + server.getLocalPort();
-  }
-
-  public List<Event> getEvents() {
-    return List.copyOf(events);
-  }
-
-  public List<BatchHeader> getHeaders() {
-    return List.copyOf(headers);
   }
 
   @Override
@@ -87,15 +77,14 @@ public final class EventCollector implements AutoCloseable {
     if (frame instanceof Frame.BatchData data) {
       Batch batch = Batch.decode(data.batch());
       if (batchIds.add(batch.header().id())) {
-        events.addAll(batch.decodeEvents());
-        headers.add(batch.header());
+        consumer.accept(batch);
       }
       return new Frame.Ack(batch.header().id().sequence());
     }
     return new Frame.Welcome(List.of(getAddress()));
   }
 
-  static void startDaemon(Runnable body) {
+  private static void startDaemon(Runnable body) {
     Thread thread = new Thread(body);
     thread.setDaemon(true);
     thread.start();

@@ -1,0 +1,113 @@
+package io.raceproof.benchmarks.agent;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.raceproof.emitter.LoopbackCollector;
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What the measured services talk to: Redis, a pricing service, and both agents' sinks. */
+final class Dependencies implements AutoCloseable {
+  private final LongAdder eventCount = new LongAdder();
+  private final LongAdder spanByteCount = new LongAdder();
+  private final LongSummaryStatistics contextBytes = new LongSummaryStatistics();
+  private final ExecutorService executor = Executors.newFixedThreadPool(4);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final LoopbackCollector collector =
+      new LoopbackCollector(
+          batch ->
+              batch.decodeEvents().forEach(event -> eventCount.add(event.kind().eventCount())));
+  private final ServerProcess redis =
+      new ServerProcess(
+          port ->
+              List.of(
+                  System.getProperty("raceproof.redis.server", "redis-server"),
+                  "--bind",
+                  "127.0.0.1",
+                  "--port",
+                  port,
+                  "--save",
+                  "",
+                  "--loglevel",
+                  "warning"));
+
+  Dependencies() throws IOException, InterruptedException {
+    server.createContext("/prices", this::computeTotal);
+    server.createContext("/v1/traces", this::acceptSpans);
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  int getHttpPort() {
+    return server.getAddress().getPort();
+  }
+
+  int getRedisPort() {
+    return redis.getPort();
+  }
+
+  String getCollectorAddress() {
+    return collector.getAddress();
+  }
+
+  long getEventCount() {
+    return eventCount.sum();
+  }
+
+  long getSpanByteCount() {
+    return spanByteCount.sum();
+  }
+
+  /** Measures a context header that the agent wrote, before its text encoding. */
+  synchronized void recordContext(@Nullable String header) {
+    CausalContext context = CausalContext.parseHeader(header);
+    if (context != null) {
+      contextBytes.accept(context.encode().length());
+    }
+  }
+
+  synchronized double getMeanContextBytes() {
+    return contextBytes.getAverage();
+  }
+
+  @Override
+  public void close() throws IOException {
+    redis.close();
+    server.stop(0);
+    executor.shutdownNow();
+    collector.close();
+  }
+
+  private void computeTotal(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      recordContext(exchange.getRequestHeaders().getFirst(CausalContext.HEADER_NAME));
+      long total = 0;
+      for (JsonNode line : Json.MAPPER.readTree(exchange.getRequestBody())) {
+        total += line.get("quantity").asLong() * line.get("unit_price").asLong();
+      }
+      byte[] response =
+          ("{\"currency\":\"USD\",\"total\":" + total + "}").getBytes(StandardCharsets.UTF_8);
+      exchange.sendResponseHeaders(200, response.length);
+      exchange.getResponseBody().write(response);
+    }
+  }
+
+  private void acceptSpans(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      spanByteCount.add(exchange.getRequestBody().readAllBytes().length);
+      exchange.sendResponseHeaders(200, -1);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.raceproof.benchmarks.agent;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+
+/** A child process that listens on a free loopback port. */
+final class ServerProcess implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Process process;
+  private final int port;
+  private final Duration startupTime;
+
+  /** Returns once the process accepts connections. */
+  ServerProcess(Function<String, List<String>> commandForPort)
+      throws IOException, InterruptedException {
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = probe.getLocalPort();
+    }
+    List<String> command = commandForPort.apply(Integer.toString(port));
+    Instant start = Instant.now();
+    process =
+        new ProcessBuilder(command)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    while (!isListening()) {
+      if (!process.isAlive() || Instant.now().isAfter(start.plus(START_TIMEOUT))) {
+        close();
+        throw new IOException("the process did not start listening: " + command);
+      }
+      Thread.sleep(5);
+    }
+    startupTime = Duration.between(start, Instant.now());
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  Duration getStartupTime() {
+    return startupTime;
+  }
+
+  /** Returns the user and system time of all threads, including the JIT's and the GC's. */
+  Duration getCpuTime() {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  long readResidentMebibytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+        .filter(line -> line.startsWith("VmRSS:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private boolean isListening() {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return socket.isConnected();
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+}
