@@ -1,4 +1,5 @@
-# Retires silent emitters whose pods no longer exist. Each emitter's instance id must be its pod name.
+# Retires silent emitters whose pods no longer exist. The agent's default instance id names the pod,
+# unless the pod uses the host's network or sets a hostname: then set RACEPROOF_INSTANCE to the pod name.
 apiVersion: v1
 kind: ServiceAccount
 metadata: {name: emitter-sync, namespace: raceproof}

@@ -61,7 +61,7 @@ final class RosterService implements EmitterRoster {
                   .filter(
                       registration ->
                           registration.startMicros() < listedMicros
-                              && !liveInstanceIds.contains(registration.origin().instanceId()))
+                              && !isListed(liveInstanceIds, registration.origin().instanceId()))
                   .map(registration -> registration.origin().emitterId())
                   .filter(
                       emitterId ->
@@ -72,6 +72,14 @@ final class RosterService implements EmitterRoster {
                   .toList();
             });
     return commitRetirements(emitterIds, Retirement.Cause.ORCHESTRATOR, access.getTime());
+  }
+
+  /**
+   * The agent's default instance id is {@code HOST/PID}, and an orchestrator lists only the host.
+   */
+  private static boolean isListed(Set<String> liveInstanceIds, String instanceId) {
+    return liveInstanceIds.contains(instanceId)
+        || liveInstanceIds.contains(instanceId.replaceFirst("/\\d+$", ""));
   }
 
   private List<String> commitRetirements(List<Long> emitterIds, Retirement.Cause cause, Instant at)

@@ -117,6 +117,7 @@ class MembershipTest {
     registerEmitter(2, "new", 1);
     registerEmitter(3, "sealing", 60);
     registerEmitter(4, "dead", 60);
+    registerEmitter(5, "listed/7", 60);
     sendStatus(FIRST, List.of(), createProgress(3, 5, 100));
 
     assertThat(

@@ -156,7 +156,14 @@ final class DemoCommand implements Callable<Integer> {
   private void runFleet(ExitGuard guard, Path directory, String... arguments) throws IOException {
     guard.runUnlessExiting(() -> fleetCommand.set(startFleet(directory, arguments)));
     int status = requireNonNull(fleetCommand.get()).onExit().join().exitValue();
-    guard.runUnlessExiting(() -> { if (status != 0) { throw new IOException("`bin/fleet %s` exited with status %d; the logs are in %s".formatted(arguments[0], status, directory)); } });
+    guard.runUnlessExiting(
+        () -> {
+          if (status != 0) {
+            throw new IOException(
+                "`bin/fleet %s` exited with status %d; the logs are in %s"
+                    .formatted(arguments[0], status, directory));
+          }
+        });
   }
 
   /** Its own session keeps a second Ctrl-C from interrupting the fleet's shutdown. */
@@ -166,8 +173,10 @@ final class DemoCommand implements Callable<Integer> {
     command.addAll(List.of(arguments));
     command.add("--data-dir=" + directory);
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-    if (arguments[0].equals("plan")) { builder.redirectOutput(ProcessBuilder.Redirect.DISCARD); }
-builder.environment().put("RACEPROOF_SKIP_BUILD", "1");
+    if (arguments[0].equals("plan")) {
+      builder.redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    }
+    builder.environment().put("RACEPROOF_SKIP_BUILD", "1");
     return builder.start();
   }
 

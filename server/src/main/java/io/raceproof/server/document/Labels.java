@@ -1,8 +1,14 @@
 package io.raceproof.server.document;
 
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.finding.Actor;
 import io.raceproof.protocol.finding.Outcome;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.json.Json;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -10,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The display forms of protocol values. */
 public final class Labels {
+  private static final int MAX_LOCATION_FRAMES = 3;
+  private static final int MAX_TITLE_LENGTH = 56;
+  private static final int MAX_METHOD_LENGTH = "OPTIONS".length();
+
   private Labels() {}
 
   /** Returns a name such as {@code lost update}. */
@@ -17,16 +27,38 @@ public final class Labels {
     return constant == null ? "" : Json.formatEnum(constant).replace('_', ' ');
   }
 
-  /** Returns the innermost application frame as {@code File.java:12}, or an empty string. */
-  public static String formatLocation(Site site) {
-    return site.frames().stream()
-        .findFirst()
-        .map(
-            frame ->
-                frame.fileName().isEmpty()
-                    ? frame.className() + "." + frame.methodName()
-                    : frame.fileName() + ":" + frame.line())
-        .orElse("");
+  /**
+   * Returns the frames of {@code site} that no other site of {@code proof} has, outermost first.
+   * This skips shared helpers, which are the innermost frames of every access.
+   */
+  public static String formatLocation(Proof proof, Site site) {
+    List<CodeFrame> frames = new ArrayList<>(site.frames());
+    proof.schedule().stream()
+        .map(step -> step.site().frames())
+        .filter(other -> !other.equals(site.frames()))
+        .forEach(frames::removeAll);
+    Deque<String> locations = new ArrayDeque<>();
+    (frames.isEmpty() ? site.frames() : frames)
+        .stream()
+            .limit(MAX_LOCATION_FRAMES)
+            .forEach(
+                frame ->
+                    locations.addFirst(
+                        frame.fileName().isEmpty()
+                            ? frame.className() + "." + frame.methodName()
+                            : frame.fileName() + ":" + frame.line()));
+    return String.join(" > ", locations);
+  }
+
+  /** Returns the actor's name and the leading words of its description that fit a column title. */
+  public static String formatActor(Actor actor) {
+    String description = actor.description();
+    if (description.length() > MAX_TITLE_LENGTH) {
+      int spaceIndex = description.lastIndexOf(' ', MAX_TITLE_LENGTH);
+      description =
+          description.substring(0, spaceIndex > MAX_METHOD_LENGTH ? spaceIndex : MAX_TITLE_LENGTH);
+    }
+    return actor.name() + ": " + description;
   }
 
   public static String formatValue(Outcome.StoreValue value) {

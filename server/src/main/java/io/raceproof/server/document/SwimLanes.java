@@ -84,7 +84,7 @@ final class SwimLanes {
   private DomContent renderActor(int actorIndex) {
     Actor actor = proof.actors().get(actorIndex);
     long laneCount = lanes.stream().filter(lane -> lane.actorIndex() == actorIndex).count();
-    return th(actor.name() + ": " + actor.description())
+    return th(Labels.formatActor(actor))
         .withColspan(Long.toString(laneCount))
         .withClasses("actor", "actor-" + actorIndex);
   }
@@ -106,13 +106,13 @@ final class SwimLanes {
         .withData("store", Labels.formatStoreValues(step.storeValues()));
   }
 
-  private static DomContent renderOperation(ScheduleStep step) {
+  private DomContent renderOperation(ScheduleStep step) {
     boolean marked = step.mark() != ScheduleStep.Mark.NONE;
     return div()
         .withClass(marked ? "operation marked" : "operation")
         .condWith(marked, strong(Labels.formatName(step.mark())))
         .with(code(step.operation()))
         .condWith(!step.result().isEmpty(), code("→ " + step.result()))
-        .with(small(Labels.formatLocation(step.site())));
+        .with(small(Labels.formatLocation(proof, step.site())));
   }
 }

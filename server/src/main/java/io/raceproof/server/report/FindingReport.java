@@ -113,10 +113,7 @@ public final class FindingReport {
 
   private static Table describeSchedule(Proof proof) {
     List<String> headers =
-        Stream.concat(
-                Stream.of("Step"),
-                proof.actors().stream().map(actor -> actor.name() + ": " + actor.description()))
-            .toList();
+        Stream.concat(Stream.of("Step"), proof.actors().stream().map(Labels::formatActor)).toList();
     List<List<String>> rows = new ArrayList<>();
     for (ScheduleStep step : proof.schedule()) {
       List<String> row = new ArrayList<>(Collections.nCopies(headers.size(), ""));
@@ -134,7 +131,7 @@ public final class FindingReport {
               + "\n  "
               + step.site().service()
               + " "
-              + Labels.formatLocation(step.site()));
+              + Labels.formatLocation(proof, step.site()));
       rows.add(row);
     }
     return new Table(headers, rows);
