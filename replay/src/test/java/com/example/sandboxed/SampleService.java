@@ -16,11 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** An ordinary service with one endpoint for each way of waiting that a sandbox must control. */
@@ -31,6 +35,7 @@ public final class SampleService {
 
   private final HttpClient client = HttpClient.newHttpClient();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+  private final Timer timer = new Timer();
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicInteger requestCount = new AtomicInteger();
   private String startupReply = "";
@@ -49,6 +54,8 @@ public final class SampleService {
     scheduler.scheduleAtFixedRate(
         () -> callDependency("frequent-job").join(), 10, 10, MILLISECONDS);
     scheduler.scheduleWithFixedDelay(new HourlyJob(), 1, 1, HOURS);
+    timer.schedule(new HourlyTimerTask(), HOURS.toMillis(1), HOURS.toMillis(1));
+    new Thread(new HourlyLoop()).start();
     HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
     server.setExecutor(Executors.newCachedThreadPool());
     server.createContext("/", this::handleExchange);
@@ -81,6 +88,8 @@ public final class SampleService {
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();
       case "/future-get" -> callDependency("echo").get(TIMEOUT_MILLIS, MILLISECONDS);
       case "/or-timeout" -> callDependency("echo").orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
+      case "/thread-join" -> callOnThread();
+      case "/timer" -> delayWithTimer();
       case "/monitor" -> callUnderMonitor();
       case "/try-lock" -> callUnderLock();
       case "/sleep" -> measureSleep();
@@ -90,6 +99,27 @@ public final class SampleService {
               .join();
       default -> throw new IllegalArgumentException(exchange.getRequestURI().getPath());
     };
+  }
+
+  private String callOnThread() throws Exception {
+    FutureTask<String> call = new FutureTask<>(() -> callDependency("echo").join());
+    Thread thread = new Thread(call);
+    thread.start();
+    thread.join(TIMEOUT_MILLIS);
+    return call.get(0, MILLISECONDS);
+  }
+
+  private String delayWithTimer() {
+    CompletableFuture<String> result = new CompletableFuture<>();
+    timer.schedule(
+        new TimerTask() {
+          @Override
+          public void run() {
+            result.complete("1");
+          }
+        },
+        HOURS.toMillis(1));
+    return result.join();
   }
 
   private synchronized String callUnderMonitor() {
@@ -126,6 +156,25 @@ public final class SampleService {
     return client
         .sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(HttpResponse::body);
+  }
+
+  private final class HourlyTimerTask extends TimerTask {
+    @Override
+    public void run() {
+      callDependency("hourly-job").join();
+    }
+  }
+
+  private final class HourlyLoop implements Runnable {
+    @Override
+    public void run() {
+      while (true) {
+        LockSupport.parkNanos(HOURS.toNanos(1));
+        callDependency("hourly-job").join();
+        LockSupport.parkNanos(Duration.ofSeconds(30).toNanos());
+        callDependency("after-pause").join();
+      }
+    }
   }
 
   private final class HourlyJob implements Runnable {

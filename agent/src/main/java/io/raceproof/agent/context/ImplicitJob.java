@@ -23,14 +23,19 @@ final class ImplicitJob {
     this.trace = trace;
   }
 
-  /** Emits the entry and the values so far, so that the trace is whole while the job sleeps. */
-  void pause() {
-    if (!sitesSincePause.isEmpty()) {
+  /**
+   * Emits the entry and the values so far, so that the trace is whole while the job sleeps. Returns
+   * whether the job has performed an operation since its previous sleep.
+   */
+  boolean pause() {
+    boolean active = !sitesSincePause.isEmpty();
+    if (active) {
       earlierSites.addAll(sitesSincePause);
       sitesSincePause.clear();
       trace.getTask().release();
       trace.emitEntry(Completion.REPLIED);
     }
+    return active;
   }
 
   /** Returns false if an operation at {@code site} belongs to the next pass. */

@@ -17,8 +17,7 @@ public final class Loops {
   public static boolean beginSleep(long nanos) {
     Activation top = ThreadContext.getCurrent().top;
     if (top.iteration != null && top.iteration.job() != null) {
-      top.iteration.job().pause();
-      return false;
+      return top.iteration.job().pause();
     }
     if (top.iteration == null && top.ownTask != null && !Tracer.isInsideEntry()) {
       top.sleptNanos += Math.min(nanos, LOOP_SLEEP_NANOS);

@@ -52,7 +52,7 @@ final class ClientTimeoutAdvice {
   @Before(type = "jdk.internal.net.http.MultiExchange", method = "responseFilters(")
   static void throwRequestTimeout(@Argument(0) Object response)
       throws ReflectiveOperationException {
-    if (JdkInternals.findField(response, "statusCode").getInt(response)
+    if (JdkInternals.readNumber(response.getClass(), "statusCode", response)
         == ReplayEnvironment.TIMEOUT_STATUS) {
       throw new HostException(
           Class.forName(

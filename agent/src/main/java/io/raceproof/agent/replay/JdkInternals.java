@@ -6,9 +6,6 @@ import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.RunnableScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /** Reflective access to the JDK members that replay mode needs. A missing one is an error. */
@@ -18,7 +15,8 @@ final class JdkInternals {
   static void openPackages(Instrumentation instrumentation) {
     Set<Module> agent = Set.of(JdkInternals.class.getModule());
     for (Module module : ModuleLayer.boot().modules()) {
-      for (String name : List.of("java.util.concurrent", "jdk.internal.net.http", "sun.nio.ch")) {
+      for (String name :
+          List.of("java.util", "java.util.concurrent", "jdk.internal.net.http", "sun.nio.ch")) {
         if (module.getPackages().contains(name)) {
           instrumentation.redefineModule(
               module, agent, Map.of(), Map.of(name, agent), Set.of(), Map.of());
@@ -45,20 +43,24 @@ final class JdkInternals {
     }
   }
 
-  /** Makes {@code task} due and queues it in {@code executor}, which created it. */
-  static void runTaskNow(ScheduledThreadPoolExecutor executor, RunnableScheduledFuture<?> task) {
+  static long readNumber(Class<?> owner, String fieldName, Object instance) {
     try {
-      findField(task, "time").setLong(task, System.nanoTime());
+      return findField(owner, fieldName).getLong(instance);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("cannot set the trigger time of " + task, e);
+      throw new LinkageError("cannot read " + owner.getName() + "." + fieldName, e);
     }
-    executor.getQueue().add(task);
-    invokeMethod(findMethod(ThreadPoolExecutor.class.getName(), "ensurePrestart"), executor);
   }
 
-  /** Returns a field that the class of {@code instance} declares. */
-  static Field findField(Object instance, String name) throws NoSuchFieldException {
-    Field field = instance.getClass().getDeclaredField(name);
+  static void writeLong(Class<?> owner, String fieldName, Object instance, long value) {
+    try {
+      findField(owner, fieldName).setLong(instance, value);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot write " + owner.getName() + "." + fieldName, e);
+    }
+  }
+
+  private static Field findField(Class<?> owner, String name) throws NoSuchFieldException {
+    Field field = owner.getDeclaredField(name);
     field.setAccessible(true);
     return field;
   }

@@ -27,7 +27,8 @@ public final class ReplayBackend implements Backend {
           ReplayBackend.class.getPackageName(),
           "java.net.InetAddress",
           "java.util.concurrent.",
-          "java.util.Timer",
+          "java.util.TaskQueue",
+          "java.util.TimerTask",
           "jdk.internal.net.http.",
           "sun.nio.ch.N",
           "sun.security.ssl.");

@@ -10,6 +10,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -106,9 +107,15 @@ final class SchedulerAdvice {
     boolean held =
         task.getClass().getName().equals(EXECUTOR_TASK)
             && !executor.isShutdown()
-            && getDelayedTasks()
-                .holdTask(task, kind, delayNanos, () -> JdkInternals.runTaskNow(executor, task));
+            && getDelayedTasks().holdTask(task, kind, delayNanos, () -> runTaskNow(executor, task));
     return held ? task : null;
+  }
+
+  private static void runTaskNow(ScheduledThreadPoolExecutor executor, Runnable task) {
+    JdkInternals.writeLong(task.getClass(), "time", task, System.nanoTime());
+    executor.getQueue().add(task);
+    JdkInternals.invokeMethod(
+        JdkInternals.findMethod(ThreadPoolExecutor.class.getName(), "ensurePrestart"), executor);
   }
 
   private static DelayedTasks getDelayedTasks() {

@@ -1,8 +1,10 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.site.CodeOwner;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
+import java.nio.charset.StandardCharsets;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,10 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Redirects the JDK's synchronizers to {@link TimedWaits}. Stateless. */
+/**
+ * Redirects the JDK's synchronizers and the application's timed monitor waits to {@link
+ * TimedWaits}. Stateless.
+ */
 final class TimedWaitRewriter implements ClassFileTransformer {
   private static final String PACKAGE = "java/util/concurrent/";
   private static final String REPLACEMENT_OWNER = Type.getInternalName(TimedWaits.class);
@@ -60,13 +65,23 @@ final class TimedWaitRewriter implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (name == null || !isSynchronizer(name)) {
+    if (name == null
+        || !(loader == null ? isSynchronizer(name) : mayWaitOnMonitor(name, classFile))) {
       return null;
     }
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, 0);
-    reader.accept(new CallRedirector(writer), 0);
+    reader.accept(new CallRedirector(writer, loader == null), 0);
     return writer.toByteArray();
+  }
+
+  private static boolean mayWaitOnMonitor(String internalName, byte[] classFile) {
+    if (CodeOwner.classifyName(internalName.replace('/', '.')) != CodeOwner.APPLICATION) {
+      return false;
+    }
+    // A name in the constant pool follows its length.
+    String content = new String(classFile, StandardCharsets.ISO_8859_1);
+    return content.contains("\4(J)V") && (content.contains("\4wait") || content.contains("\4join"));
   }
 
   private static boolean isSynchronizer(String internalName) {
@@ -79,8 +94,11 @@ final class TimedWaitRewriter implements ClassFileTransformer {
   }
 
   private static final class CallRedirector extends ClassVisitor {
-    CallRedirector(ClassVisitor output) {
+    private final boolean inSynchronizer;
+
+    CallRedirector(ClassVisitor output, boolean inSynchronizer) {
       super(Opcodes.ASM9, output);
+      this.inSynchronizer = inSynchronizer;
     }
 
     @Override
@@ -95,17 +113,27 @@ final class TimedWaitRewriter implements ClassFileTransformer {
         @Override
         public void visitMethodInsn(
             int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
-          boolean redirected =
-              (owner.equals("java/lang/System") && callee.equals("nanoTime"))
-                  || (owner.equals(PACKAGE + "locks/LockSupport") && callee.equals("parkNanos"));
-          super.visitMethodInsn(
-              opcode,
-              redirected ? REPLACEMENT_OWNER : owner,
-              callee,
-              calleeDescriptor,
-              isInterface);
+          if (inSynchronizer && isClockOrPark(owner, callee)) {
+            super.visitMethodInsn(opcode, REPLACEMENT_OWNER, callee, calleeDescriptor, false);
+          } else if (calleeDescriptor.equals("(J)V") && isMonitorWait(owner, callee)) {
+            String withReceiver =
+                Type.getMethodDescriptor(Type.VOID_TYPE, Type.getObjectType(owner), Type.LONG_TYPE);
+            super.visitMethodInsn(
+                Opcodes.INVOKESTATIC, REPLACEMENT_OWNER, callee, withReceiver, false);
+          } else {
+            super.visitMethodInsn(opcode, owner, callee, calleeDescriptor, isInterface);
+          }
         }
       };
+    }
+
+    private static boolean isClockOrPark(String owner, String method) {
+      return (owner.equals("java/lang/System") && method.equals("nanoTime"))
+          || (owner.equals(PACKAGE + "locks/LockSupport") && method.equals("parkNanos"));
+    }
+
+    private static boolean isMonitorWait(String owner, String method) {
+      return method.equals("wait") || (owner.equals("java/lang/Thread") && method.equals("join"));
     }
   }
 }

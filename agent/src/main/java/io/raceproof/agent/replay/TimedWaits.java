@@ -2,6 +2,7 @@ package io.raceproof.agent.replay;
 
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -35,6 +36,41 @@ public final class TimedWaits {
     } else if (ReplayBackend.getInstalled().getTime().parkWithTimeout(task, nanos)) {
       advanceClock(nanos);
     }
+  }
+
+  /** Replaces {@link Object#wait(long)}. */
+  @SuppressWarnings("WaitNotInLoop")
+  public static void wait(Object monitor, long millis) throws InterruptedException {
+    Task task = Tracer.getCurrentTask();
+    if (task == null || millis <= 0) {
+      monitor.wait(millis);
+    } else {
+      waitWithTimeout(task, monitor, millis);
+    }
+  }
+
+  /** Replaces {@link Thread#join(long)}. A platform thread notifies its own monitor as it ends. */
+  public static void join(Thread thread, long millis) throws InterruptedException {
+    Task task = Tracer.getCurrentTask();
+    if (task == null
+        || millis <= 0
+        || thread.getClass().getName().equals("java.lang.VirtualThread")) {
+      thread.join(millis);
+      return;
+    }
+    synchronized (thread) {
+      boolean expired = false;
+      while (thread.isAlive() && !expired) {
+        expired = waitWithTimeout(task, thread, millis);
+      }
+    }
+  }
+
+  private static boolean waitWithTimeout(Task task, Object monitor, long millis)
+      throws InterruptedException {
+    return ReplayBackend.getInstalled()
+        .getTime()
+        .waitWithTimeout(task, monitor, TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   private static long advanceClock(long nanos) {

@@ -8,8 +8,8 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.AgentMessage.TimerKind;
 import io.raceproof.protocol.gate.TaskValues;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Waits that end when the host releases them, and the clocks that they advance. Thread-safe. */
@@ -48,36 +48,71 @@ final class VirtualTime {
   }
 
   void sleep(long nanos) throws InterruptedException {
-    AtomicBoolean expired = new AtomicBoolean();
-    long requestId = startTimer(Tracer.getCurrentTask(), TimerKind.SLEEP, nanos, expired);
-    while (!expired.get()) {
-      LockSupport.park(this);
-      if (Thread.interrupted()) {
-        host.withdrawRequest(requestId);
-        throw new InterruptedException("sleep interrupted");
+    try (VirtualTimer timer =
+        new VirtualTimer(Tracer.getCurrentTask(), TimerKind.SLEEP, nanos, LockSupport::unpark)) {
+      while (!timer.expired) {
+        LockSupport.park(this);
+        if (Thread.interrupted()) {
+          throw new InterruptedException("sleep interrupted");
+        }
       }
     }
   }
 
   /** Parks the calling thread once, and returns whether the timeout expired. */
   boolean parkWithTimeout(Task task, long nanos) {
-    AtomicBoolean expired = new AtomicBoolean();
-    long requestId = startTimer(task, TimerKind.TIMEOUT, nanos, expired);
-    LockSupport.park(this);
-    host.withdrawRequest(requestId);
-    return expired.get();
+    try (VirtualTimer timer =
+        new VirtualTimer(task, TimerKind.TIMEOUT, nanos, LockSupport::unpark)) {
+      LockSupport.park(this);
+      return timer.expired;
+    }
   }
 
-  private long startTimer(@Nullable Task task, TimerKind kind, long nanos, AtomicBoolean expired) {
-    Thread thread = Thread.currentThread();
-    return host.sendRequest(
-        describeTimer(task, kind, nanos, ""),
-        reply -> {
-          if (task != null && task.getBackendState() instanceof TaskValueSource values) {
-            values.advanceClocks(nanos);
-          }
-          expired.set(true);
-          LockSupport.unpark(thread);
-        });
+  /**
+   * Waits once on {@code monitor}, which the caller holds, and returns whether the timeout expired.
+   */
+  @SuppressWarnings("WaitNotInLoop")
+  boolean waitWithTimeout(Task task, Object monitor, long nanos) throws InterruptedException {
+    try (VirtualTimer timer =
+        new VirtualTimer(task, TimerKind.TIMEOUT, nanos, waiter -> notifyMonitor(monitor))) {
+      monitor.wait();
+      return timer.expired;
+    }
+  }
+
+  /** Uses a new thread, because a gated task may hold {@code monitor}. */
+  private static void notifyMonitor(Object monitor) {
+    new Thread(
+            () -> {
+              synchronized (monitor) {
+                monitor.notifyAll();
+              }
+            },
+            "raceproof-timeout")
+        .start();
+  }
+
+  private final class VirtualTimer implements AutoCloseable {
+    private final long requestId;
+    volatile boolean expired;
+
+    VirtualTimer(@Nullable Task task, TimerKind kind, long nanos, Consumer<Thread> wakeAction) {
+      Thread waiter = Thread.currentThread();
+      requestId =
+          host.sendRequest(
+              describeTimer(task, kind, nanos, ""),
+              reply -> {
+                if (task != null && task.getBackendState() instanceof TaskValueSource values) {
+                  values.advanceClocks(nanos);
+                }
+                expired = true;
+                wakeAction.accept(waiter);
+              });
+    }
+
+    @Override
+    public void close() {
+      host.withdrawRequest(requestId);
+    }
   }
 }

@@ -82,7 +82,7 @@ class LocalTestbedIT {
     Testbed testbed = fixture.getTestbed();
     long traceId = 0;
 
-    for (String path : List.of("/future-get", "/or-timeout")) {
+    for (String path : List.of("/future-get", "/or-timeout", "/thread-join")) {
       fixture.injectRequest(FIRST, ++traceId, path);
       Thread.sleep(5L * SampleService.TIMEOUT_MILLIS);
       fixture.answerCall("in time");
@@ -104,7 +104,7 @@ class LocalTestbedIT {
     fixture.answerCall("holder");
     assertThat(fixture.takeResponses()).containsExactly("busy", "holder");
 
-    for (String path : List.of("/sleep", "/schedule", "/delayed")) {
+    for (String path : List.of("/sleep", "/schedule", "/delayed", "/timer")) {
       fixture.injectRequest(FIRST, ++traceId, path);
       Gate.Timer timer = fixture.getOnlyGate(Gate.Timer.class);
       assertThat(timer.kind()).as(path).isEqualTo(Gate.Timer.Kind.SLEEP);
@@ -118,12 +118,19 @@ class LocalTestbedIT {
   void jobRunsOnlyWhenInjected() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
 
-    for (long traceId = 1; traceId <= 2; traceId++) {
-      fixture.injectJob(FIRST, traceId, SampleService.class.getName() + "$HourlyJob");
+    long traceId = 0;
+
+    for (String job : List.of("Job", "Job", "TimerTask", "TimerTask", "Loop.run", "Loop.run")) {
+      fixture.injectJob(FIRST, ++traceId, SampleService.class.getName() + "$Hourly" + job);
       Event call = fixture.getOnlyGate(Gate.Call.class).event();
       assertThat(call.position().traceId()).isEqualTo(traceId);
       assertThat(RecordedRequest.decode(call.operation().request()).uri()).isEqualTo("/hourly-job");
       fixture.answerCall("done");
+      if (job.startsWith("Loop")) {
+        fixture.getTestbed().releaseGate(fixture.getOnlyGate(Gate.Timer.class));
+        fixture.answerCall("done after a pause");
+      }
+      fixture.beginNextRun();
       assertThat(fixture.getTestbed().listGates()).isEmpty();
     }
     assertThatThrownBy(() -> fixture.injectJob(FIRST, 3, "absent"))

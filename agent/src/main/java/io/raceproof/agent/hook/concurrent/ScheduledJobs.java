@@ -4,19 +4,31 @@ import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.util.WeakIdentityMap;
 import java.util.Map;
+import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a scheduled task is a job, and names it alike in every process of a service. */
-final class ScheduledJobs {
+public final class ScheduledJobs {
   /** Work delayed for longer lies outside the analysis horizon of the request that scheduled it. */
   private static final long MAX_FORK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final Map<String, Integer> REGISTRATION_COUNTS = new ConcurrentHashMap<>();
 
+  private static final WeakIdentityMap<TimerTask, String> TIMER_JOB_NAMES = new WeakIdentityMap<>();
+
   private ScheduledJobs() {}
+
+  public static @Nullable String findTimerJobName(TimerTask task) {
+    return TIMER_JOB_NAMES.get(task);
+  }
+
+  static void setTimerJobName(TimerTask task, String jobName) {
+    TIMER_JOB_NAMES.put(task, jobName);
+  }
 
   /** Returns {@code body} as a job, as a task forked from the current one, or unchanged. */
   static Runnable wrapDelayed(Runnable body, long delayNanos) {

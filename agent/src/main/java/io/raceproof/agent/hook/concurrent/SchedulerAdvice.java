@@ -2,7 +2,6 @@ package io.raceproof.agent.hook.concurrent;
 
 import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.context.Joins;
-import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.AtCall;
 import io.raceproof.agent.weave.Advice.Before;
@@ -16,7 +15,6 @@ final class SchedulerAdvice {
       "java.util.concurrent.ScheduledThreadPoolExecutor$ScheduledFutureTask";
   private static final String CONSTRUCTOR =
       "<init>(Ljava/util/concurrent/ScheduledThreadPoolExecutor;Ljava/lang/Runnable;Ljava/lang/Object;";
-  private static final WeakIdentityMap<TimerTask, String> TIMER_JOB_NAMES = new WeakIdentityMap<>();
 
   private SchedulerAdvice() {}
 
@@ -39,7 +37,7 @@ final class SchedulerAdvice {
             ? ScheduledJobs.wrapDelayed(body, delayNanos)
             : ScheduledJobs.wrapJob(body, true);
     if (wrapped instanceof JobRunnable job) {
-      TIMER_JOB_NAMES.put(body, job.name());
+      ScheduledJobs.setTimerJobName(body, job.name());
     } else {
       Forked.attach(body, wrapped);
     }
@@ -47,7 +45,7 @@ final class SchedulerAdvice {
 
   @AtCall(type = "java.util.TimerThread", method = "mainLoop", call = "run")
   static TimerTask bindTimerTask(@This TimerTask body) {
-    String jobName = TIMER_JOB_NAMES.get(body);
+    String jobName = ScheduledJobs.findTimerJobName(body);
     Runnable wrapped =
         jobName != null
             ? new JobRunnable(jobName, body)
