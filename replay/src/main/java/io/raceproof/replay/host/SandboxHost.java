@@ -46,7 +46,7 @@ public final class SandboxHost {
     JsonPipe pipe = new JsonPipe(System.in, new FileOutputStream(FileDescriptor.out));
     System.setOut(System.err);
     if (System.getenv(SandboxLog.VARIABLE) != null) {
-      System.setProperty("org.slf4j.simpleLogger.log.io.raceproof.replay", "debug");
+      System.setProperty("org.slf4j.simpleLogger.log.io.raceproof.replay.proof", "debug");
     }
     Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
     Thread.currentThread().setUncaughtExceptionHandler(SandboxHost::exitWithFailure);

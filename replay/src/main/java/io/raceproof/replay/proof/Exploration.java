@@ -2,6 +2,7 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.PatternUsage;
@@ -62,6 +63,7 @@ final class Exploration {
       runReference(List.of(actor));
     }
     checkRepeatable(List.of(0));
+    checkConflictReached();
     List<Schedule> schedules = listSchedules();
     for (List<Integer> order :
         schedules.isEmpty()
@@ -227,6 +229,39 @@ final class Exploration {
       if (surplus && plan.liveSet().addCallee(step.event())) {
         throw new LiveSetGrewException(Events.describeRoute(step.event()));
       }
+    }
+  }
+
+  /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
+  private void checkConflictReached() {
+    List<Event> contested =
+        plan.eventsByActor().get(0).stream()
+            .filter(
+                event ->
+                    plan.eventsByActor().get(1).stream()
+                        .anyMatch(other -> Events.conflict(event, other)))
+            .toList();
+    // Another build may keep the contested state under other keys.
+    boolean reached =
+        references.values().stream()
+            .flatMap(solo -> solo.operations().stream())
+            .flatMap(step -> step.event().accesses().stream())
+            .anyMatch(
+                access ->
+                    !options.recordedBuild
+                        || contested.stream()
+                            .flatMap(event -> event.accesses().stream())
+                            .anyMatch(
+                                recorded ->
+                                    KeyPattern.inferPattern(recorded.resource().key())
+                                        .equals(KeyPattern.inferPattern(access.resource().key()))));
+    if (!reached && firstDoubt == null) {
+      if (!options.freshProcesses) {
+        throw new StateLeakException();
+      }
+      throw new SandboxException(
+          "In the sandbox, neither request reaches the contested state",
+          "give the services in the catalog the settings and credentials that they need");
     }
   }
 

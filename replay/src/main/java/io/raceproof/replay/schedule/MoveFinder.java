@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in one run, and how to make it happen. Not thread-safe. */
@@ -59,6 +60,15 @@ final class MoveFinder {
   }
 
   Verdict.@Nullable Inconclusive getDoubt() {
+    Optional<Event> unanswered = findUnansweredRoot();
+    if (unanswered.isPresent()) {
+      return new Verdict.Inconclusive(
+          unanswered.get().origin().service()
+              + " did not answer "
+              + unanswered.get().site().endpoint()
+              + " in the sandbox",
+          "run raceproof doctor: the request waits for something that is not watched");
+    }
     return doubt == null && deliveries.hasUndeliveredRoot()
         ? new Verdict.Inconclusive(
             "No consumer in the sandbox polled for a recorded message",
@@ -121,6 +131,23 @@ final class MoveFinder {
     }
     moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
     return moves;
+  }
+
+  /** A request whose branches are the actors can only answer if all of them run. */
+  private Optional<Event> findUnansweredRoot() {
+    List<Event> roots = plan.actors().roots();
+    return IntStream.range(0, roots.size())
+        .filter(
+            index ->
+                schedule.actorOrder().size() == plan.actors().size()
+                    || schedule.actorOrder().contains(plan.actors().getRootActor(index)))
+        .mapToObj(roots::get)
+        .filter(
+            root ->
+                !root.operation().response().isEmpty()
+                    && log.getCompletedSteps().stream()
+                        .noneMatch(step -> step.event().getId().equals(root.getId())))
+        .findFirst();
   }
 
   private boolean isActive(int actor) {
