@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +29,10 @@ import java.util.stream.Stream;
  * counts as bookkeeping because its consumers run, and the state that they leave is judged.
  */
 final class KeyRoles {
+  /** A hash or UUID derived from an entity's id, which no request then contains. */
+  private static final Pattern DIGEST =
+      Pattern.compile("\\p{XDigit}{16}|\\p{XDigit}{4}-\\p{XDigit}{12}");
+
   private final Map<Resource, Boolean> businessByKey = new HashMap<>();
   private final Map<Resource, List<RunAccess>> accessesByKey = new HashMap<>();
   private final Experiment experiment;
@@ -90,8 +95,11 @@ final class KeyRoles {
   /** Whether the key, or a field written in it, is named after an order, user or other entity. */
   boolean isEntityScoped(Resource key) {
     return streamAccesses(key)
-        .flatMap(each -> Text.splitTokens(each.access.getName()))
-        .anyMatch(inputs::isDataToken);
+        .map(each -> each.access.getName())
+        .anyMatch(
+            name ->
+                DIGEST.matcher(name).find()
+                    || Text.splitTokens(name).anyMatch(inputs::isDataToken));
   }
 
   /** Whether the fleet's usage of the pattern of {@code key} satisfies {@code condition}. */

@@ -75,7 +75,8 @@ final class RedisProxy implements Closeable {
               try {
                 task.run();
               } catch (IOException | FormatException e) {
-                LOGGER.log(System.Logger.Level.DEBUG, "a Redis proxy socket closed", e);
+                LOGGER.log(
+                    System.Logger.Level.DEBUG, "a Redis proxy socket closed: {0}", e.toString());
               }
             },
             "redis-proxy");
