@@ -26,12 +26,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.sample.Backoff;
 
 /** An ordinary service with one endpoint for each way of waiting that a sandbox must control. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SampleService {
   public static final int PORT = 8081;
   public static final int TIMEOUT_MILLIS = 50;
+  public static final int DELAY_MILLIS = 50_000;
 
   private final HttpClient client = HttpClient.newHttpClient();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
@@ -92,10 +94,12 @@ public final class SampleService {
       case "/timer" -> delayWithTimer();
       case "/monitor" -> callUnderMonitor();
       case "/try-lock" -> callUnderLock();
+      case "/library-sleep" -> Backoff.returnAfterSleep("1", DELAY_MILLIS);
       case "/sleep" -> measureSleep();
-      case "/schedule" -> scheduler.schedule(() -> "1", 1, HOURS).get();
+      case "/schedule" -> scheduler.schedule(() -> "1", DELAY_MILLIS, MILLISECONDS).get();
       case "/delayed" ->
-          CompletableFuture.supplyAsync(() -> "1", CompletableFuture.delayedExecutor(1, HOURS))
+          CompletableFuture.supplyAsync(
+                  () -> "1", CompletableFuture.delayedExecutor(DELAY_MILLIS, MILLISECONDS))
               .join();
       default -> throw new IllegalArgumentException(exchange.getRequestURI().getPath());
     };
@@ -118,7 +122,7 @@ public final class SampleService {
             result.complete("1");
           }
         },
-        HOURS.toMillis(1));
+        DELAY_MILLIS);
     return result.join();
   }
 
@@ -139,8 +143,8 @@ public final class SampleService {
 
   private static String measureSleep() throws InterruptedException {
     long startMillis = System.currentTimeMillis();
-    Thread.sleep(HOURS.toMillis(1));
-    return Long.toString(MILLISECONDS.toHours(System.currentTimeMillis() - startMillis));
+    Thread.sleep(DELAY_MILLIS);
+    return Long.toString((System.currentTimeMillis() - startMillis) / DELAY_MILLIS);
   }
 
   private CompletableFuture<String> callDependency(String path) {

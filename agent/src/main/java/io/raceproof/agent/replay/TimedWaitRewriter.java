@@ -1,6 +1,6 @@
 package io.raceproof.agent.replay;
 
-import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.weave.Weaver;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -17,7 +17,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Redirects the JDK's synchronizers and the application's timed monitor waits to {@link
+ * Redirects the JDK's synchronizers, and other classes' sleeps and timed monitor waits, to {@link
  * TimedWaits}. Stateless.
  */
 final class TimedWaitRewriter implements ClassFileTransformer {
@@ -35,6 +35,7 @@ final class TimedWaitRewriter implements ClassFileTransformer {
     "SynchronousQueue",
     "AbstractExecutorService",
     "ThreadPerTaskExecutor",
+    "TimeUnit",
     "locks/AbstractQueued",
     "locks/StampedLock"
   };
@@ -66,7 +67,7 @@ final class TimedWaitRewriter implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
     if (name == null
-        || !(loader == null ? isSynchronizer(name) : mayWaitOnMonitor(name, classFile))) {
+        || !(loader == null ? isSynchronizer(name) : maySleepOrWait(loader, classFile))) {
       return null;
     }
     ClassReader reader = new ClassReader(classFile);
@@ -75,13 +76,20 @@ final class TimedWaitRewriter implements ClassFileTransformer {
     return writer.toByteArray();
   }
 
-  private static boolean mayWaitOnMonitor(String internalName, byte[] classFile) {
-    if (CodeOwner.classifyName(internalName.replace('/', '.')) != CodeOwner.APPLICATION) {
-      return false;
-    }
+  private static boolean maySleepOrWait(ClassLoader loader, byte[] classFile) {
     // A name in the constant pool follows its length.
     String content = new String(classFile, StandardCharsets.ISO_8859_1);
-    return content.contains("\4(J)V") && (content.contains("\4wait") || content.contains("\4join"));
+    if (!content.contains("\5sleep")
+        && !content.contains("\4wait")
+        && !(content.contains("\4join") && content.contains("\4(J)V"))) {
+      return false;
+    }
+    try {
+      Weaver.checkAgentVisible(loader);
+      return true;
+    } catch (ClassNotFoundException hiddenByLoader) {
+      return false;
+    }
   }
 
   private static boolean isSynchronizer(String internalName) {
@@ -113,7 +121,10 @@ final class TimedWaitRewriter implements ClassFileTransformer {
         @Override
         public void visitMethodInsn(
             int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
-          if (inSynchronizer && isClockOrPark(owner, callee)) {
+          if ((inSynchronizer && isClockOrPark(owner, callee))
+              || (owner.equals("java/lang/Thread")
+                  && callee.equals("sleep")
+                  && calleeDescriptor.startsWith("(J"))) {
             super.visitMethodInsn(opcode, REPLACEMENT_OWNER, callee, calleeDescriptor, false);
           } else if (calleeDescriptor.equals("(J)V") && isMonitorWait(owner, callee)) {
             String withReceiver =

@@ -38,6 +38,22 @@ public final class TimedWaits {
     }
   }
 
+  /** Replaces {@link Thread#sleep(long)} in libraries. */
+  public static void sleep(long millis) throws InterruptedException {
+    sleep(millis, 0);
+  }
+
+  /** Replaces {@link Thread#sleep(long, int)} in libraries. */
+  public static void sleep(long millis, int nanos) throws InterruptedException {
+    if (Tracer.getCurrentTask() == null || millis < 0 || (millis == 0 && nanos <= 0)) {
+      Thread.sleep(millis, nanos);
+    } else {
+      ReplayBackend.getInstalled()
+          .getTime()
+          .sleep(Math.max(TimeUnit.MILLISECONDS.toNanos(millis), nanos));
+    }
+  }
+
   /** Replaces {@link Object#wait(long)}. */
   @SuppressWarnings("WaitNotInLoop")
   public static void wait(Object monitor, long millis) throws InterruptedException {

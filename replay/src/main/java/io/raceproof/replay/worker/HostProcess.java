@@ -1,6 +1,7 @@
 package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.JsonPipe;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,13 +93,8 @@ final class HostProcess implements AutoCloseable {
   @Override
   public synchronized void close() {
     ProcessTrees.killTree(process);
-    if (temporaryDirectory == null) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(temporaryDirectory)) {
-      paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
-    } catch (IOException | UncheckedIOException alreadyDeleted) {
-      // An earlier call removed the directory.
+    if (temporaryDirectory != null) {
+      Directories.deleteTree(temporaryDirectory);
     }
   }
 

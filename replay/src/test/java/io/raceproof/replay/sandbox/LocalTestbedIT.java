@@ -104,11 +104,14 @@ class LocalTestbedIT {
     fixture.answerCall("holder");
     assertThat(fixture.takeResponses()).containsExactly("busy", "holder");
 
-    for (String path : List.of("/sleep", "/schedule", "/delayed", "/timer")) {
+    for (String path : List.of("/sleep", "/library-sleep", "/schedule", "/delayed", "/timer")) {
       fixture.injectRequest(FIRST, ++traceId, path);
       Gate.Timer timer = fixture.getOnlyGate(Gate.Timer.class);
       assertThat(timer.kind()).as(path).isEqualTo(Gate.Timer.Kind.SLEEP);
-      assertThat(timer.duration()).as(path).isEqualTo(Duration.ofHours(1));
+      assertThat(timer.duration())
+          .as(path)
+          .isPositive()
+          .isLessThanOrEqualTo(Duration.ofMillis(SampleService.DELAY_MILLIS));
       testbed.releaseGate(timer);
       assertThat(fixture.takeResponses()).as(path).containsExactly("1");
     }
