@@ -64,6 +64,17 @@ Three controller processes with 10,000 small reports (a 24 MB snapshot), on a sh
 | All three restarted, two on empty disks, until one of those holds all 10,000 | about 12 s |
 | An API request sent right after SIGSTOP of the leader, three runs | 6.1 s each, which is the request timeout toward the paused node |
 
+## Declaring a collector dead
+
+A fixed timeout of 3 s failed in a fault test on a starved machine (load average 150 on 32 cores): the partition map went from
+epoch 16 to 151 in three minutes, and no window was decided for 330 s. Each reassignment restarts shard recovery, which delays
+more heartbeats. A longer fixed timeout would slow every real failover. Now a collector that returns after being declared dead
+gets 10 s, then 20 s, for five minutes, and all get 20 s while a majority is silent. The count is replicated, because such
+load also changes the leader.
+
+The same run showed the ledger dropping from 1,076,484 emitted events to 0, since only retired emitters' counts were
+replicated. Every emitter's changed counts are now saved every 5 s.
+
 ## Candidates and bundles
 
 They travel through the log, so a majority holds a candidate before its collector may delete the traces. Keeping them on the

@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Membership;
 import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.ClusterMap;
@@ -13,6 +14,7 @@ import io.raceproof.protocol.cluster.ServicePatterns;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +23,14 @@ import java.util.stream.Collectors;
 
 /** Turns collectors' heartbeats, and their absence, into partition maps and roster changes. */
 final class CollectorService implements CollectorRegistry {
-  static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+  /**
+   * By the number of recent rejoins. A reassignment makes collectors rebuild shards from their
+   * logs, so expiring a slow collector adds to the load that slowed it.
+   */
+  private static final List<Duration> HEARTBEAT_TIMEOUTS =
+      List.of(Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(20));
+
+  private static final Duration MAX_HEARTBEAT_TIMEOUT = Collections.max(HEARTBEAT_TIMEOUTS);
   private static final Duration MAX_MAINTENANCE_GAP = Duration.ofMillis(1500);
 
   private final StateAccess access;
@@ -41,7 +50,8 @@ final class CollectorService implements CollectorRegistry {
     heartbeatTimes.put(member.incarnation(), access.getTime());
     ClusterMap map = access.callLocked(state -> state.getMembership().getMap());
     if (map.findCollector(member.incarnation()).isEmpty() || heartbeat.mapEpoch() > map.epoch()) {
-      access.commitCommand(new StateCommand.AddCollector(member, heartbeat.mapEpoch()));
+      access.commitCommand(
+          new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
     }
     var update =
         new StateCommand.UpdateRoster(
@@ -90,17 +100,40 @@ final class CollectorService implements CollectorRegistry {
       heartbeatTimes.clear();
     }
     lastExpiryCheckAt = now;
-    Instant cutoff = now.minus(HEARTBEAT_TIMEOUT);
+    heartbeatTimes.keySet().retainAll(collectors.stream().map(Member::incarnation).toList());
     Set<Long> expired =
-        collectors.stream()
-            .map(Member::incarnation)
-            .filter(
-                incarnation ->
-                    heartbeatTimes.computeIfAbsent(incarnation, key -> now).isBefore(cutoff))
-            .collect(Collectors.toSet());
+        access.callLocked(state -> selectExpired(state.getMembership(), collectors, now));
     if (!expired.isEmpty()) {
       access.commitCommand(new StateCommand.ExpireCollectors(expired));
     }
-    heartbeatTimes.values().removeIf(cutoff::isAfter);
+  }
+
+  private Set<Long> selectExpired(Membership membership, List<Member> collectors, Instant now) {
+    List<Member> silent =
+        collectors.stream()
+            .filter(member -> isSilent(member, HEARTBEAT_TIMEOUTS.get(0), now))
+            .toList();
+    // Silence of a majority points to a shared cause, which moving partitions would not cure.
+    boolean majoritySilent = 2 * silent.size() > collectors.size();
+    return silent.stream()
+        .filter(
+            member -> {
+              int rejoinCount = membership.countRejoins(member, now);
+              return isSilent(
+                  member,
+                  majoritySilent || rejoinCount >= HEARTBEAT_TIMEOUTS.size()
+                      ? MAX_HEARTBEAT_TIMEOUT
+                      : HEARTBEAT_TIMEOUTS.get(rejoinCount),
+                  now);
+            })
+        .map(Member::incarnation)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isSilent(Member member, Duration timeout, Instant now) {
+    return heartbeatTimes
+        .computeIfAbsent(member.incarnation(), key -> now)
+        .plus(timeout)
+        .isBefore(now);
   }
 }

@@ -7,8 +7,8 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.Member;
-import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class CoverageTracker {
   private static final int RECENT_SECOND_COUNT = 120;
   private static final int MAX_SHOWN_DEFECTS = 100;
+  private static final int MAX_EMITTERS_PER_COMMAND = 15_000;
 
   private final StateAccess access;
   private final Map<Long, CollectorStatus> statuses = new HashMap<>();
@@ -121,22 +122,34 @@ final class CoverageTracker {
               progressByEmitter
                   .keySet()
                   .removeIf(emitterId -> roster.findEntry(emitterId).isEmpty());
-              List<EmitterProgress> retired =
-                  progressByEmitter.keySet().stream()
-                      .filter(
-                          emitterId ->
-                              roster.findEntry(emitterId).map(RosterEntry::retirement).isPresent())
-                      .flatMap(emitterId -> findProgress(state, emitterId).stream())
-                      .filter(
-                          progress ->
-                              roster
-                                  .findSavedProgress(progress.emitterId())
-                                  .filter(progress::equals)
-                                  .isEmpty())
-                      .toList();
               return new StateCommand.SaveCoverage(
-                  listWindowCounts(state), retired, access.getTime());
+                  listWindowCounts(state), listUnsavedProgress(roster), access.getTime());
             }));
+  }
+
+  /** Saved counts keep the ledger from dropping while a new leader and new owners recover. */
+  private List<EmitterProgress> listUnsavedProgress(Roster roster) {
+    return progressByEmitter.values().stream()
+        .filter(
+            progress ->
+                roster
+                    .findSavedProgress(progress.emitterId())
+                    .filter(
+                        saved ->
+                            saved.lastSequence() > progress.lastSequence()
+                                || EventCounts.of(saved).equals(EventCounts.of(progress)))
+                    .isEmpty())
+        .limit(MAX_EMITTERS_PER_COMMAND)
+        .map(
+            progress ->
+                new EmitterProgress(
+                    progress.emitterId(),
+                    progress.lastSequence(),
+                    progress.sealedThroughMicros(),
+                    progress.ledger(),
+                    progress.analyzedEvents(),
+                    List.of()))
+        .toList();
   }
 
   private List<StateCommand.WindowCounts> listWindowCounts(ControllerState state) {

@@ -76,7 +76,7 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.RemoveNode remove) {
       getMembership().removeNode(remove.nodeId());
     } else if (command instanceof StateCommand.AddCollector add) {
-      getMembership().addCollector(add.member(), add.knownEpoch());
+      getMembership().addCollector(add.member(), add.knownEpoch(), add.at());
     } else if (command instanceof StateCommand.ExpireCollectors expire) {
       getMembership().expireCollectors(expire.incarnations());
     } else if (command instanceof StateCommand.SetDraining drain) {
@@ -85,7 +85,7 @@ public final class ControllerState implements ReplicatedState {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {
       getMembership().saveWindowCounts(save.windows());
-      getRoster().saveProgress(save.retiredEmitters(), save.at());
+      getRoster().saveProgress(save.emitters(), save.at());
     } else if (command instanceof StateCommand.AddOccurrences add) {
       add.occurrences().forEach(replays::addOccurrences);
     } else if (command instanceof StateCommand.MarkIncomplete mark) {

@@ -2,6 +2,8 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,10 +22,25 @@ public final class Membership {
   /** The key under which the counts of ended incarnations accumulate. */
   private static final long ENDED_INCARNATIONS = 0;
 
+  private static final Duration REJOIN_RETENTION = Duration.ofMinutes(5);
+
   private final SortedMap<String, Member> nodes = new TreeMap<>();
   private final SortedSet<String> drainingIds = new TreeSet<>();
   private final SortedMap<Long, StateCommand.WindowCounts> windowCounts = new TreeMap<>();
+  private final SortedMap<String, Rejoins> rejoins = new TreeMap<>();
   private ClusterMap map = ClusterMap.EMPTY;
+
+  private record Rejoins(long incarnation, int count, Instant lastAt) {}
+
+  /** Returns how often this incarnation has recently returned after it was declared dead. */
+  public int countRejoins(Member member, Instant now) {
+    Rejoins known = rejoins.get(member.id());
+    return known != null
+            && known.incarnation() == member.incarnation()
+            && now.isBefore(known.lastAt().plus(REJOIN_RETENTION))
+        ? known.count()
+        : 0;
+  }
 
   public Collection<Member> listNodes() {
     return Collections.unmodifiableCollection(nodes.values());
@@ -52,12 +69,16 @@ public final class Membership {
 
   void removeNode(String nodeId) {
     nodes.remove(nodeId);
+    rejoins.remove(nodeId);
     drainingIds.remove(nodeId);
   }
 
-  void addCollector(Member member, long knownEpoch) {
+  void addCollector(Member member, long knownEpoch, Instant at) {
     if (map.findCollector(member.incarnation()).isPresent() && knownEpoch <= map.epoch()) {
       return;
+    }
+    if (knownEpoch > 0) {
+      rejoins.put(member.id(), new Rejoins(member.incarnation(), countRejoins(member, at) + 1, at));
     }
     registerNode(member);
     map =

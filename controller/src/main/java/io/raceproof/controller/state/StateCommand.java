@@ -47,7 +47,7 @@ public sealed interface StateCommand {
   /**
    * The resulting map's epoch exceeds {@code knownEpoch}, the highest that the collector has seen.
    */
-  record AddCollector(Member member, long knownEpoch) implements StateCommand {}
+  record AddCollector(Member member, long knownEpoch, Instant at) implements StateCommand {}
 
   record ExpireCollectors(Set<Long> incarnations) implements StateCommand {}
 
@@ -60,10 +60,10 @@ public sealed interface StateCommand {
       implements StateCommand {}
 
   /**
-   * Saves the counts that must outlive their collector or emitter, and purges long-retired
+   * Saves the counts that must outlive their collector, emitter or leader, and purges long-retired
    * emitters.
    */
-  record SaveCoverage(List<WindowCounts> windows, List<EmitterProgress> retiredEmitters, Instant at)
+  record SaveCoverage(List<WindowCounts> windows, List<EmitterProgress> emitters, Instant at)
       implements StateCommand {}
 
   record AddOccurrences(List<Occurrences> occurrences) implements StateCommand {}

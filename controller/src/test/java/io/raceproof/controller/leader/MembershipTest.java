@@ -58,6 +58,42 @@ class MembershipTest {
   }
 
   @Test
+  void collectorThatWasOnlySlowGetsALongerTimeout() throws IOException {
+    for (int expectedSeconds : List.of(5, 12, 22, 22)) {
+      leader.startTerm();
+      int seconds = 0;
+      do {
+        leader.advanceSeconds(1);
+        seconds++;
+      } while (seconds < 60 && sendStatus(FIRST, List.of()).map().collectors().size() == 2);
+      assertThat(seconds).isEqualTo(expectedSeconds);
+      leader
+          .getService(CollectorRegistry.class)
+          .sendHeartbeat(
+              new CollectorHeartbeat(SECOND, 2, 0, List.of(), List.of(), List.of(), null));
+    }
+  }
+
+  @Test
+  void silenceOfAllCollectorsMovesNoPartitionAtFirst() throws IOException {
+    leader.advanceSeconds(15);
+
+    assertThat(sendStatus(FIRST, List.of()).map().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void ledgerDoesNotDropWhileANewOwnerReadsTheLog() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
+    leader.advanceSeconds(5);
+    leader.startTerm();
+
+    sendStatus(SECOND, List.of(), createProgress(1, 2, 20));
+
+    assertThat(leader.getStatus().events().acknowledged()).isEqualTo(200);
+  }
+
+  @Test
   void stalledLeaderDoesNotExpireCollectors() throws IOException {
     leader.now = leader.now.plusSeconds(30);
     leader.advanceSeconds(1);
