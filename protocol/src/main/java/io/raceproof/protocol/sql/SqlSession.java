@@ -16,14 +16,15 @@ public record SqlSession(Server server, long transactionId, boolean snapshotRead
 
   public static SqlSession fromBytes(Bytes bytes) {
     LineReader reader = new LineReader(bytes.toUtf8());
-    List<String> fields = reader.readFields(5);
+    List<String> fields = reader.readFields(6);
     List<Setting> settings = new ArrayList<>();
     while (reader.hasLine()) {
       List<String> setting = reader.readFields(2);
       settings.add(new Setting(setting.get(0), setting.get(1)));
     }
     return new SqlSession(
-        new Server(fields.get(0), fields.get(1), fields.get(2), settings),
+        new Server(
+            fields.get(0), fields.get(1), fields.get(2), settings, Integer.parseInt(fields.get(5))),
         Long.parseLong(fields.get(3)),
         Boolean.parseBoolean(fields.get(4)));
   }
@@ -32,7 +33,12 @@ public record SqlSession(Server server, long transactionId, boolean snapshotRead
     LineWriter writer =
         new LineWriter()
             .writeFields(
-                server.hostName, server.product, server.schema, transactionId, snapshotReads);
+                server.hostName,
+                server.product,
+                server.schema,
+                transactionId,
+                snapshotReads,
+                server.networkId);
     server.settings.forEach(setting -> writer.writeFields(setting.name, setting.value));
     return writer.toBytes();
   }
@@ -43,8 +49,10 @@ public record SqlSession(Server server, long transactionId, boolean snapshotRead
    * @param product {@code postgresql}, {@code mariadb} or {@code mysql}
    * @param schema the schema of unqualified table names; empty on MySQL
    * @param settings the server's defaults that affect concurrency, such as the isolation level
+   * @param networkId identifies the client's network if the server's address is loopback; else 0
    */
-  public record Server(String hostName, String product, String schema, List<Setting> settings) {}
+  public record Server(
+      String hostName, String product, String schema, List<Setting> settings, int networkId) {}
 
   public record Setting(String name, String value) {}
 }

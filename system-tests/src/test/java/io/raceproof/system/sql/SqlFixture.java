@@ -142,7 +142,7 @@ abstract class SqlFixture {
   }
 
   private Connection openConnection(StoreSet stores) throws IOException, SQLException {
-    var session = new SqlSession(new SqlSession.Server("", product, "", List.of()), 0, false);
+    var session = new SqlSession(new SqlSession.Server("", product, "", List.of(), 0), 0, false);
     int port =
         stores
             .prepareStore(

@@ -40,7 +40,8 @@ final class DriverAdvice {
       return text;
     }
     SqlSession session =
-        new SqlSession(new SqlSession.Server(url.host(), url.product(), "", List.of()), 0, false);
+        new SqlSession(
+            new SqlSession.Server(url.host(), url.product(), "", List.of(), 0), 0, false);
     AgentRuntime.getBackend()
         .prepareStore(
             new Operation(

@@ -2,7 +2,10 @@ package io.raceproof.agent.hook.jdbc;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.raceproof.agent.util.LocalNetwork;
 import io.raceproof.protocol.sql.SqlSession;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,7 +23,8 @@ final class ServerProbe {
 
   private ServerProbe() {}
 
-  static SqlSession.Server probeServer(Connection connection, JdbcUrl url) throws SQLException {
+  static SqlSession.Server probeServer(Connection connection, JdbcUrl url)
+      throws SQLException, UnknownHostException {
     boolean postgresql = url.product().equals("postgresql");
     Map<String, String> settings =
         new TreeMap<>(postgresql ? Map.of() : Map.of("innodb_snapshot_isolation", "OFF"));
@@ -45,6 +49,7 @@ final class ServerProbe {
         schema,
         settings.entrySet().stream()
             .map(setting -> new SqlSession.Setting(setting.getKey(), setting.getValue()))
-            .toList());
+            .toList(),
+        InetAddress.getAllByName(url.host())[0].isLoopbackAddress() ? LocalNetwork.ID : 0);
   }
 }

@@ -58,7 +58,8 @@ final class Session {
       identity = new SqlIdentity(identity.dialect(), identity.host(), identity.port(), database);
     } else if (value instanceof String schema && setterName.equals("setSchema")) {
       server =
-          new SqlSession.Server(server.hostName(), server.product(), schema, server.settings());
+          new SqlSession.Server(
+              server.hostName(), server.product(), schema, server.settings(), server.networkId());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.util.LocalNetwork;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
@@ -7,10 +8,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.redis.RedisIdentity;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisValue;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -20,7 +18,6 @@ import java.util.List;
  * @param hostName the DNS name that the client resolved; empty if it used none
  */
 record RedisEndpoint(InetSocketAddress address, String store, String hostName, int networkId) {
-  private static final int LOCAL_NETWORK_ID = readNetworkId();
 
   static RedisEndpoint of(InetSocketAddress address, int database) {
     String name = address.getHostString();
@@ -29,7 +26,7 @@ record RedisEndpoint(InetSocketAddress address, String store, String hostName, i
         address,
         new RedisIdentity(host, address.getPort(), database).toString(),
         name.equals(host) ? "" : name,
-        !address.isUnresolved() && address.getAddress().isLoopbackAddress() ? LOCAL_NETWORK_ID : 0);
+        !address.isUnresolved() && address.getAddress().isLoopbackAddress() ? LocalNetwork.ID : 0);
   }
 
   /** Returns an operation on this database that has no response. */
@@ -40,17 +37,5 @@ record RedisEndpoint(InetSocketAddress address, String store, String hostName, i
 
   Bytes encodeHints(List<Bytes> scripts, RedisValue preImage) {
     return new RedisSeedHints(hostName, scripts, preImage, networkId).toBytes();
-  }
-
-  /** Identifies this machine's network namespace; 0 outside Linux. */
-  private static int readNetworkId() {
-    try {
-      return (Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
-              + " "
-              + Files.readSymbolicLink(Path.of("/proc/self/ns/net")))
-          .hashCode();
-    } catch (IOException notLinux) {
-      return 0;
-    }
   }
 }

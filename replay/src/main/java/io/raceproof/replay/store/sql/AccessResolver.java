@@ -16,12 +16,14 @@ import io.raceproof.protocol.sql.TableScan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +40,7 @@ final class AccessResolver {
   private final Map<Table, Set<Set<String>>> lookupColumns = new HashMap<>();
 
   private final Map<Table, List<Row>> unattributedRows = new HashMap<>();
+  private final Set<Table> rewrittenTables = new HashSet<>();
 
   AccessResolver(
       Database database, Map<Table, TableChange> changes, List<BoundStatement> recorded) {
@@ -60,6 +63,13 @@ final class AccessResolver {
    */
   Map<EventId, Set<Access>> resolveAccesses(List<BoundStatement> run) {
     Timeline timeline = new Timeline(run);
+    run.stream()
+        .filter(
+            write ->
+                !write.scans().isEmpty()
+                    && (write.getModel().kind() == Kind.DELETE
+                        || !write.getModel().assignments().isEmpty()))
+        .forEach(write -> rewrittenTables.add(write.getTarget().table()));
     Map<EventId, Set<Access>> accesses = new HashMap<>();
     Function<BoundStatement, Set<Access>> getAccesses =
         statement ->
@@ -94,18 +104,31 @@ final class AccessResolver {
             .distinct()
             .limit(MAX_ROWS_PER_READ)
             .toList();
-    for (String key : rowKeys) {
-      table.listColumnNames().stream()
-          .filter(column -> scan.scan().readsColumn(column) || table.getRowKey().contains(column))
-          .forEach(
-              column ->
-                  accesses.add(
-                      new Access(createCell(table, key, column), AccessType.READ, value, value)));
-    }
     String predicateKey = table.formatPredicateKey(getPredicate(scan));
     if (!rowKeys.contains(predicateKey) || table.getRowKey().isEmpty()) {
       accesses.add(
           new Access(database.createResource(predicateKey, ""), AccessType.READ, value, value));
+    }
+    // The predicate stands for a row that the run only inserts, and is the better name for it.
+    Set<String> coveredKeys =
+        rewrittenTables.contains(table)
+                || !lookupColumns
+                    .getOrDefault(table, Set.of())
+                    .contains(getPredicate(scan).cells().keySet())
+            ? Set.of()
+            : change.listInsertedRows().stream()
+                .map(table::formatRowKey)
+                .filter(key -> !key.equals(predicateKey))
+                .collect(Collectors.toSet());
+    for (String key : rowKeys) {
+      if (!coveredKeys.contains(key)) {
+        table.listColumnNames().stream()
+            .filter(column -> scan.scan().readsColumn(column) || table.getRowKey().contains(column))
+            .forEach(
+                column ->
+                    accesses.add(
+                        new Access(createCell(table, key, column), AccessType.READ, value, value)));
+      }
     }
   }
 

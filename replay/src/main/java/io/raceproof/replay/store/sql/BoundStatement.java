@@ -31,7 +31,11 @@ import java.util.stream.IntStream;
  *     database
  */
 record BoundStatement(
-    Event event, SqlRequest.Kind requestKind, Execution execution, List<BoundScan> scans) {
+    Event event,
+    SqlRequest.Kind requestKind,
+    SqlSession session,
+    Execution execution,
+    List<BoundScan> scans) {
   private static final StatementCache MODELS = new StatementCache(Runnable::run);
 
   static List<Execution> decodeExecutions(Operation operation) {
@@ -51,11 +55,15 @@ record BoundStatement(
     List<BoundStatement> statements = new ArrayList<>();
     for (Event event : events) {
       SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
-      String defaultSchema = SqlSession.fromBytes(event.operation().seedHints()).server().schema();
+      SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
       for (Execution execution : decodeExecutions(event.operation())) {
         statements.add(
             new BoundStatement(
-                event, kind, execution, bindScans(execution, database, defaultSchema)));
+                event,
+                kind,
+                session,
+                execution,
+                bindScans(execution, database, session.server().schema())));
       }
     }
     return statements;
@@ -67,10 +75,6 @@ record BoundStatement(
 
   SqlResult getResult() {
     return execution.result();
-  }
-
-  SqlSession getSession() {
-    return SqlSession.fromBytes(event.operation().seedHints());
   }
 
   BoundScan getTarget() {
@@ -85,9 +89,9 @@ record BoundStatement(
   }
 
   boolean isInSameTransaction(BoundStatement other) {
-    long transactionId = getSession().transactionId();
+    long transactionId = session.transactionId();
     return transactionId != 0
-        && transactionId == other.getSession().transactionId()
+        && transactionId == other.session.transactionId()
         && event.origin().equals(other.event.origin());
   }
 
@@ -95,7 +99,7 @@ record BoundStatement(
   boolean readsSnapshot() {
     return getModel().kind() == StatementModel.Kind.SELECT
         && !getModel().traits().contains(StatementModel.Trait.LOCKING)
-        && getSession().snapshotReads();
+        && session.snapshotReads();
   }
 
   /** Whether no row that passes the filter is missing from the result. */

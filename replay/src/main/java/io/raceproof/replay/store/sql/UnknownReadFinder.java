@@ -33,7 +33,7 @@ final class UnknownReadFinder {
   List<UnknownRead> findUnknownReads(List<BoundStatement> run) {
     for (BoundStatement statement : run) {
       if (statement.requestKind().executesStatements()) {
-        checkSettings(statement);
+        checkServer(statement);
         checkSchema(statement);
         statement.listReadScans().forEach(scan -> checkScan(statement, scan));
         if (statement.getModel().kind().isWrite()
@@ -46,12 +46,20 @@ final class UnknownReadFinder {
     return reads;
   }
 
-  private void checkSettings(BoundStatement statement) {
-    List<SqlSession.Setting> actual = statement.getSession().server().settings();
+  private void checkServer(BoundStatement statement) {
+    if (recorded.stream().map(other -> other.session().server().networkId()).distinct().count()
+        > 1) {
+      addRead(
+          statement,
+          "",
+          "the requests reached the database over loopback on different machines, so they may not share a server",
+          "if they share one, address it by an IP address that is not loopback");
+    }
+    List<SqlSession.Setting> actual = statement.session().server().settings();
     recorded.stream()
         .filter(
             other -> other.event().origin().service().equals(statement.event().origin().service()))
-        .map(other -> other.getSession().server().settings())
+        .map(other -> other.session().server().settings())
         .findFirst()
         .filter(expected -> !expected.equals(actual))
         .ifPresent(
