@@ -6,19 +6,20 @@ import io.raceproof.faulttest.history.Micros;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.protocol.status.EmitterStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares the findings on each conflict with what became of its events. */
 record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
   private static final Set<FindingState> VERDICTS =
       Set.of(FindingState.CONFIRMED, FindingState.REFUTED, FindingState.INCONCLUSIVE);
   private static final Pattern SEQUENCE_RANGE =
-      Pattern.compile("batch(?:es)? (?:from )?(\\d+)(?:(?:-| to )(\\d+))?");
+      Pattern.compile("emitter (\\p{XDigit}{16})[^;]*? sequence (\\d+)(?:-(\\d+))?");
 
   void checkConflicts() {
     Set<String> finalKeys =
@@ -112,25 +113,28 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
    */
   private boolean namesDelayedBatch(Finding finding, History.Conflict conflict) {
     return finding.state() == FindingState.INCOMPLETE
-        && index.getBatchesByEmitter().entrySet().stream()
-            .filter(emitter -> finding.reason().contains(EmitterStatus.formatId(emitter.getKey())))
-            .flatMap(emitter -> emitter.getValue().stream())
-            .filter(
-                batch ->
-                    batch.acknowledgedMicros() > conflict.endMicros() + 10 * Micros.SECOND
-                        && batch.acknowledgedMicros()
-                            > batch.header().createdMicros() + 10 * Micros.SECOND)
-            .map(batch -> batch.header().id().sequence())
+        && SEQUENCE_RANGE
+            .matcher(finding.reason())
+            .results()
+            .flatMap(this::streamNamedBatches)
             .anyMatch(
-                sequence ->
-                    SEQUENCE_RANGE
-                        .matcher(finding.reason())
-                        .results()
-                        .anyMatch(
-                            range ->
-                                Long.parseLong(range.group(1)) <= sequence
-                                    && (range.group(2) == null
-                                        || sequence <= Long.parseLong(range.group(2)))));
+                batch ->
+                    batch.acknowledgedMicros()
+                        > Math.max(conflict.endMicros(), batch.header().createdMicros())
+                            + 10 * Micros.SECOND);
+  }
+
+  private Stream<History.SentBatch> streamNamedBatches(MatchResult range) {
+    long firstSequence = Long.parseLong(range.group(2));
+    long lastSequence = range.group(3) == null ? Long.MAX_VALUE : Long.parseLong(range.group(3));
+    return index
+        .getBatchesByEmitter()
+        .getOrDefault(Long.parseUnsignedLong(range.group(1), 16), List.of())
+        .stream()
+        .filter(
+            batch ->
+                batch.header().id().sequence() >= firstSequence
+                    && batch.header().id().sequence() <= lastSequence);
   }
 
   private static String describeFinding(Finding finding) {

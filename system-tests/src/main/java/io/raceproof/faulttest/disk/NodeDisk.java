@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,15 +68,18 @@ public record NodeDisk(Path root) {
    * Drops the writes that were never synced, tears the oldest of each file, and returns their
    * count.
    */
-  public int dropUnsyncedWrites(Random random) throws IOException {
-    int writeCount = 0;
+  public Map<Path, Integer> dropUnsyncedWrites(Random random) throws IOException {
+    Map<Path, Integer> writeCounts = new TreeMap<>();
     for (Path file : listFiles()) {
       Path undoFile = getUndoFile(readInode(file));
       if (Files.exists(undoFile)) {
-        writeCount += new UndoLog(undoFile).revertWrites(file, SECTOR_BYTES * random.nextInt(3));
+        writeCounts.put(
+            file.getFileName(),
+            new UndoLog(undoFile).revertWrites(file, SECTOR_BYTES * random.nextInt(3)));
       }
     }
-    return writeCount;
+    writeCounts.values().removeIf(count -> count == 0);
+    return writeCounts;
   }
 
   /** Overwrites up to one sector of a recently written file with random bytes, and describes it. */

@@ -1,11 +1,11 @@
 package io.raceproof.faulttest.load;
 
+import com.example.accounts.AccountService;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
-import io.raceproof.faulttest.service.AccountService;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.Polling;

@@ -92,16 +92,16 @@ class PromiseCheckerTest {
   @Test
   void requiresEmitterAndRangeOfLateBatch() {
     arrivalMicros = toMicros(22);
-    observeFinding(17, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 3 to 4");
+    observeFinding(17, FindingState.INCOMPLETE, "emitter 0000000000000007, sequence 3-4");
     assertThat(findBrokenRules()).containsExactly(Rule.LATE_BATCHES_ARE_NAMED);
-    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 0 to 1");
+    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, sequence 0-1");
     assertThat(findBrokenRules()).isEmpty();
   }
 
   @Test
   void rejectsCompleteWindowWithoutItsBatch() {
     arrivalMicros = toMicros(22);
-    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, batches 0 to 1");
+    observeFinding(18, FindingState.INCOMPLETE, "emitter 0000000000000007, sequence 0-1");
     windows = List.of(new CollectorStatus.WindowSecond(RACE_SECOND, 256, 0));
     assertThat(findBrokenRules()).containsExactly(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
   }

@@ -1,9 +1,9 @@
-package io.raceproof.faulttest.service;
+package com.example.accounts;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -56,15 +56,24 @@ public final class AccountService {
 
   private long depositByRewrite(String key, long amount) throws IOException {
     long balance = readBalance(key) + amount;
-    Polling.sleepMillis(PROCESSING_MILLIS);
+    simulateProcessing();
     redis.set(key, Long.toString(balance));
     return balance;
   }
 
   private long depositByIncrement(String key, long amount) throws IOException {
     long balance = readBalance(key);
-    Polling.sleepMillis(PROCESSING_MILLIS);
+    simulateProcessing();
     return balance < 0 ? balance : redis.incrBy(key, amount);
+  }
+
+  private static void simulateProcessing() throws InterruptedIOException {
+    try {
+      Thread.sleep(PROCESSING_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the deposit was interrupted");
+    }
   }
 
   private long readBalance(String key) {
