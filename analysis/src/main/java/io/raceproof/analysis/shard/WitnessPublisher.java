@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
@@ -7,6 +8,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,7 @@ final class WitnessPublisher {
 
   private static final int MAX_DEFERRED_COUNT = 1024;
   private static final int MAX_RELATED_TRACE_COUNT = 5;
+  private static final int MAX_SEARCHED_WRITE_COUNT = 4096;
 
   record Selection(
       Signature signature,
@@ -58,8 +61,48 @@ final class WitnessPublisher {
     }
   }
 
+  /**
+   * Replaces the lost write with one of its variant near the middle between the stale read and the
+   * overwrite. On a hot key the latest one is so close to the overwrite that its request may have
+   * followed it, and a replay must then keep that order.
+   */
+  private Conflict chooseLostWrite(Conflict conflict) {
+    Participant lost = conflict.earlier();
+    Participant overwrite = conflict.later();
+    long readMicros = Objects.requireNonNull(overwrite.basis()).position().endMicros();
+    long middleMicros = (readMicros + overwrite.getPosition().startMicros()) / 2;
+    if (lost.index() < log.getFirstIndex()
+        || lost.getPosition().traceStartMicros() <= middleMicros) {
+      return conflict;
+    }
+    long chosenIndex = lost.index();
+    long index = log.getLink(chosenIndex, AccessLog.Link.PREVIOUS_WRITE);
+    for (int count = 0;
+        count < MAX_SEARCHED_WRITE_COUNT
+            && index != AccessLog.NONE
+            && !log.endsBefore(index, readMicros);
+        count++) {
+      AccessRecord write = log.getAccess(index);
+      if (log.getVariantId(index) == lost.variantId()
+          && write.position().startMicros() > readMicros
+          && write.position().traceId() != overwrite.getPosition().traceId()
+          && write.overlapsField(overwrite.access())
+          && !write.indeterminate()) {
+        chosenIndex = index;
+        if (write.position().startMicros() <= middleMicros) {
+          break;
+        }
+      }
+      index = log.getLink(index, AccessLog.Link.PREVIOUS_WRITE);
+    }
+    return new Conflict(Participant.load(log, chosenIndex), overwrite, conflict.relation());
+  }
+
   private Witness createWitness(Selection selection) {
-    Conflict conflict = selection.conflict;
+    Conflict conflict =
+        selection.anomaly == Anomaly.OVERWRITTEN_READ
+            ? chooseLostWrite(selection.conflict)
+            : selection.conflict;
     WriteHistory history = new WriteHistory(log, conflict);
     EventId first = conflict.earlier().access().getEventId();
     EventId second = conflict.later().access().getEventId();

@@ -133,6 +133,21 @@ class ResourceShardTest {
   }
 
   @Test
+  void lostWriteOnAHotKeyIsFarFromBothEndsOfTheStaleSection() {
+    Request writeBack = history.startRequest(KEY, 0);
+    writeBack.addRead(1, 0);
+    for (int millis = 2; millis < 251; millis++) {
+      history.startRequest(KEY, millis).addIncrement(millis, millis - 2L, millis - 1L);
+    }
+    writeBack.addWrite(251, 0);
+
+    // Each increment's trace id equals its time.
+    assertThat(history.runShard())
+        .singleElement()
+        .satisfies(witness -> assertThat(witness.first().traceId()).isBetween(120L, 130L));
+  }
+
+  @Test
   void limitIsLearnedAcrossKeys() {
     for (int key = 1; key <= 20; key++) {
       addSharedCheck(key, key * 100L, 498, 1);
