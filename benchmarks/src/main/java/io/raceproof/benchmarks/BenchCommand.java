@@ -4,6 +4,7 @@ import io.raceproof.benchmarks.agent.AgentCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
+import io.raceproof.benchmarks.sandbox.SandboxCommand;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
       IngestCommand.class,
       AgentCommand.class,
       HotKeyCommand.class,
+      SandboxCommand.class,
       ClocksCommand.class,
     })
 public final class BenchCommand {

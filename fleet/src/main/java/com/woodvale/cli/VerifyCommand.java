@@ -8,11 +8,13 @@ import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.HostList;
 import com.woodvale.plan.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +34,12 @@ final class VerifyCommand implements Callable<Integer> {
       description =
           "Kill one collector with SIGKILL after a third of the traffic. The seed selects it.")
   boolean killsCollector;
+
+  @Option(
+      names = "--export-bundles",
+      paramLabel = "DIR",
+      description = "Export every report to DIR.")
+  @Nullable Path bundleDirectory;
 
   @Override
   public Integer call() throws IOException {
@@ -58,7 +66,11 @@ final class VerifyCommand implements Callable<Integer> {
                     share.profile().duration().toMillis() / 3, TimeUnit.MILLISECONDS))
             : CompletableFuture.completedFuture(cluster.api());
     FleetRun.sendTraffic(run.directory(), share);
-    return score.printScore(raceproof, api.join(), run.directory());
+    int status = score.printScore(raceproof, api.join(), run.directory());
+    if (bundleDirectory != null) {
+      raceproof.exportReports(api.join(), bundleDirectory);
+    }
+    return status;
   }
 
   /** Returns the API of a surviving node. */

@@ -90,6 +90,22 @@ public final class RaceproofCli {
         .toList();
   }
 
+  /** Writes the bundle of each report to {@code directory}. */
+  public void exportReports(String api, Path directory) throws IOException {
+    Files.createDirectories(directory);
+    for (Finding finding : listFindings(api)) {
+      if (finding.isReport()) {
+        runCommand(
+            "export",
+            finding.id(),
+            "--output",
+            directory.resolve(finding.id() + ".bundle").toString(),
+            "--api",
+            api);
+      }
+    }
+  }
+
   /** Returns the number of replays that are waiting or running. */
   public long countQueuedReplays(String api) {
     JsonNode queue = runJsonCommand("status", "--api", api, "--json").required("replay_queue");

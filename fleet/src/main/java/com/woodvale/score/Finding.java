@@ -17,7 +17,7 @@ public record Finding(
     String summary,
     List<String> resources,
     @Nullable String confirmedAt) {
-  boolean isReport() {
+  public boolean isReport() {
     return state.equals("confirmed");
   }
 

@@ -6,6 +6,7 @@ import io.raceproof.replay.quiescence.QuiescenceDetector;
 import io.raceproof.replay.sandbox.ServiceProcess.State;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,10 @@ final class Stepper {
   private final ProcessPool pool;
   private final WaitTable waits;
   private final Supplier<RunState> currentRun;
+  private final List<JobRun> startedJobs = new ArrayList<>();
+  private final List<JobRun> queuedJobs = new ArrayList<>();
+
+  private record JobRun(ServiceProcess process, String name, long traceId) {}
 
   Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
     this.pool = pool;
@@ -71,38 +76,55 @@ final class Stepper {
     }
     // A consumer that pauses between polls goes on to its next poll.
     releaseWaits(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) && waits.isConsumerThread(wait));
+    if (!queuedJobs.isEmpty()) {
+      tryStartJob(queuedJobs.get(0));
+    }
   }
 
-  /** Brings the job that {@code recordedEntry} ran to its entry gate, and releases that. */
+  /**
+   * Starts the job that {@code recordedEntry} ran, now or once the job that occupies its thread has
+   * ended.
+   */
   void startJob(ServiceProcess process, Event recordedEntry) {
-    String jobName = recordedEntry.operation().target();
+    JobRun job =
+        new JobRun(process, recordedEntry.operation().target(), recordedEntry.position().traceId());
+    if (tryStartJob(job)) {
+      return;
+    }
+    if (startedJobs.stream().anyMatch(started -> started.process.equals(process))) {
+      queuedJobs.add(job);
+      return;
+    }
+    // An exception in an earlier run may have cancelled the job.
+    process.kill();
+    throw process.createFailure(
+        "did not start job " + job.name + " in the sandbox",
+        "enable the job in the settings of `services." + process.getService() + "`");
+  }
+
+  /** Brings {@code job} to its entry gate and releases that, unless it does not get there. */
+  private boolean tryStartJob(JobRun job) {
+    Predicate<Wait> isOwn = wait -> wait.process().equals(job.process);
     Predicate<Wait> isEntry =
         wait ->
-            wait.matches(process, Wait.Kind.JOB_ENTRY)
-                && wait.getEvent().operation().target().equals(jobName);
+            wait.matches(job.process, Wait.Kind.JOB_ENTRY)
+                && wait.getEvent().operation().target().equals(job.name);
     if (waits.listWaits(isEntry).isEmpty()) {
       List<Wait> timers =
           waits.listWaits(
-              wait ->
-                  wait.process().equals(process)
-                      && wait.isTimer()
-                      && wait.getTimer().jobName().equals(jobName));
+              isOwn.and(wait -> wait.isTimer() && wait.getTimer().jobName().equals(job.name)));
       releaseWaits(
           timers.isEmpty()
-              ? wait -> wait.process().equals(process) && isLoopSleep(wait, MAX_LOOP_INTERVAL)
+              ? isOwn.and(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL))
               : timers.get(0)::equals);
     }
-    Wait entry =
-        waits.listWaits(isEntry).stream()
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    process.createFailure(
-                        "did not start job " + jobName + " in the sandbox",
-                        "enable the job in the settings of `services."
-                            + process.getService()
-                            + "`"));
-    runStep(() -> waits.releaseWait(entry, recordedEntry.position().traceId()));
+    List<Wait> entries = waits.listWaits(isEntry);
+    if (!entries.isEmpty()) {
+      queuedJobs.remove(job);
+      startedJobs.add(job);
+      runStep(() -> waits.releaseWait(entries.get(0), job.traceId));
+    }
+    return !entries.isEmpty();
   }
 
   /** Ends the work that start-up left unfinished, and brings each loop to its first gate. */
@@ -118,6 +140,8 @@ final class Stepper {
 
   /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */
   Set<ServiceProcess> finishRun() {
+    startedJobs.clear();
+    queuedJobs.clear();
     RunState run = currentRun.get();
     Predicate<Wait> isInRun =
         wait -> wait.getKind() == Wait.Kind.DELIVERY || run.containsTrace(wait.getTraceId());

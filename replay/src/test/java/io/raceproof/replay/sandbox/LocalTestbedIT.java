@@ -136,6 +136,12 @@ class LocalTestbedIT {
       fixture.beginNextRun();
       assertThat(fixture.getTestbed().listGates()).isEmpty();
     }
+    fixture.injectJob(FIRST, 1, SampleService.class.getName() + "$HourlyJob");
+    fixture.injectJob(FIRST, 2, SampleService.class.getName() + "$HourlyJob");
+    fixture.answerCall("the second run waits for the first");
+    assertThat(fixture.getOnlyGate(Gate.Call.class).event().position().traceId()).isEqualTo(2);
+
+    fixture.beginNextRun();
     assertThatThrownBy(() -> fixture.injectJob(FIRST, 3, "absent"))
         .isInstanceOf(SandboxException.class)
         .hasMessageContaining("did not start job absent");

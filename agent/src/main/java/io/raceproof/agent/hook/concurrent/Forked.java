@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings({"unchecked", "FunctionalInterfaceClash"})
 class Forked {
+  /** The JDK's HTTP client composes with it a number of times that depends on timing. */
+  private static final Class<?> IDENTITY_TYPE = Function.identity().getClass();
+
   final Object function;
   private final @Nullable Stage stage;
 
@@ -35,7 +38,7 @@ class Forked {
   static boolean isPropagated(Class<?> type) {
     if (type.getClassLoader() == null) {
       // The results of Function.andThen and Executors.callable stand for application code.
-      return type.getName().startsWith("java.util.function.")
+      return (type.getName().startsWith("java.util.function.") && type != IDENTITY_TYPE)
           || type.getName().endsWith("$RunnableAdapter");
     }
     return CodeOwner.classify(type) != CodeOwner.INFRASTRUCTURE;

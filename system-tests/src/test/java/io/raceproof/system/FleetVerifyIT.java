@@ -1,0 +1,82 @@
+package io.raceproof.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The whole path on the demo fleet: agent, cluster, reports, and bundles rerun on both builds. */
+class FleetVerifyIT {
+  private static final long TIMEOUT_MINUTES = 10;
+
+  @TempDir Path directory;
+
+  @Test
+  void reportsEveryBugAndEachBundleSeparatesTheBuilds() throws Exception {
+    String output =
+        runScript(
+            0,
+            "fleet",
+            "verify",
+            "--demo",
+            "--seconds=5",
+            "--json",
+            "--export-bundles=" + directory.resolve("bundles"),
+            "--data-dir=" + directory);
+    JsonNode score = new ObjectMapper().readTree(output);
+    assertThat(score.required("planted").asInt()).isEqualTo(3);
+    assertThat(score.required("found").asInt()).isEqualTo(3);
+    assertThat(score.required("safe").asInt()).isEqualTo(5);
+    assertThat(score.required("false_reports").asInt()).isZero();
+    assertThat(score.required("gateway_calls_from_replay").asInt()).isZero();
+
+    List<String> bundles;
+    try (Stream<Path> files = Files.list(directory.resolve("bundles"))) {
+      bundles = files.map(Path::toString).toList();
+    }
+
+    assertThat(bundles).hasSize(3);
+    for (String bundle : bundles) {
+      runScript(
+          1, "raceproof", "replay", bundle, "--config=" + directory.resolve("raceproof.json"));
+      runScript(
+          0,
+          "raceproof",
+          "replay",
+          bundle,
+          "--config=" + directory.resolve("raceproof-fixed.json"));
+    }
+  }
+
+  /** Runs a script in bin/, checks its exit status and returns its standard output. */
+  private String runScript(int expectedStatus, String script, String... arguments)
+      throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add(0, Path.of(System.getProperty("raceproof.root"), "bin", script).toString());
+    Path outputFile = directory.resolve("stdout.txt");
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectOutput(outputFile.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().put("RACEPROOF_SKIP_BUILD", "1");
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))
+          .as("%s exited", command)
+          .isTrue();
+    } finally {
+      process.destroy();
+    }
+    String output = Files.readString(outputFile);
+    assertThat(process.exitValue()).as("%s printed %s", command, output).isEqualTo(expectedStatus);
+    return output;
+  }
+}
