@@ -65,6 +65,11 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-emitter</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -4,6 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.emitter.Emitter;
+import io.raceproof.emitter.EmitterSettings;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.server.local.ClusterPlan;
 import io.raceproof.server.security.Credentials;
@@ -56,6 +69,7 @@ class ClusterIT {
     JsonNode layout = startCluster();
     assertThat(layout.get("collectors")).hasSize(3);
     assertThat(layout.at("/nodes/0/roles").toString()).isEqualTo("[\"collector\",\"controller\"]");
+    assertEmitterIsAcknowledged(layout.at("/collectors/0").asText());
     // The worker would lease the seeded candidate.
     killNode(layout, 3);
     new FindingSeeder(credentials, getUrl(0), getUrl(1), getUrl(2)).addReport("stock:7");
@@ -98,6 +112,34 @@ class ClusterIT {
     }
     script.readOutput("cluster", "stop", "--data-dir=data");
     assertThat(new ClusterPlan(directory, 3, basePort, null, List.of()).hasFreePorts()).isTrue();
+  }
+
+  private void assertEmitterIsAcknowledged(String collectorAddress) throws IOException {
+    Origin origin = new Origin(1, "stock", "stock-1", "");
+    try (Emitter emitter =
+        Emitter.start(
+            new EmitterSettings(
+                origin,
+                List.of(collectorAddress),
+                directory.resolve("credentials"),
+                EmitterSettings.DEFAULT_BUFFER_BYTES))) {
+      long micros = emitter.getBuffer().getClock().readMicros();
+      emitter
+          .getBuffer()
+          .emitEvent(
+              new Event(
+                  EventKind.ENTRY,
+                  origin,
+                  Site.of("stock", "job", List.of()),
+                  new Position(1, Label.of(0), micros, micros, micros),
+                  new TaskState(0, true, 0, 0),
+                  new Operation(Protocol.JOB, "job", Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
+                  List.of(),
+                  List.of()));
+      await()
+          .atMost(TestNode.TIMEOUT)
+          .until(() -> emitter.getLedger().acknowledged() == EventKind.ENTRY.eventCount());
+    }
   }
 
   private JsonNode startCluster() throws IOException {
