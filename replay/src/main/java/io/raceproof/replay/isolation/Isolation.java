@@ -66,7 +66,7 @@ public enum Isolation {
       arguments.addAll(
           switch (mount.kind()) {
             case DIRECTORY -> List.of("--overlay-src", path, "--tmp-overlay", path);
-            case FILE -> List.of("--ro-bind", path, path);
+            case FILE -> List.of("--ro-bind-try", path, path);
             case SYMLINK ->
                 List.of("--symlink", Files.readSymbolicLink(mount.path()).toString(), path);
           });
