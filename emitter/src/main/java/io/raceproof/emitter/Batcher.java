@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class Batcher {
-  private static final int TARGET_UNCOMPRESSED_BYTES = 1 << 20;
+  private static final int TARGET_UNCOMPRESSED_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
   private final BatchWriter writer = new BatchWriter();

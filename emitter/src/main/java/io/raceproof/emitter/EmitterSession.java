@@ -90,7 +90,7 @@ public final class EmitterSession {
   public void runTick() {
     long now = clock.readLocalMicros();
     if (state == State.READY
-        ? outbox.measureWaitMicros(now) > FAILOVER_MICROS
+        ? outbox.measureWaitMicros(now) > getAckTimeoutMicros()
         : state != State.DISCONNECTED && now >= stateDeadlineMicros) {
       handleDisconnect();
     }
@@ -161,6 +161,14 @@ public final class EmitterSession {
                 MAX_HANDSHAKE_MICROS, FAILOVER_MICROS * (clockSynchronized ? 1 : 1 + failureCount));
     transport.openConnection(address);
     sendProbe();
+  }
+
+  /**
+   * Grows once every collector has failed in turn, so that a uniformly slow cluster still makes
+   * progress.
+   */
+  private long getAckTimeoutMicros() {
+    return FAILOVER_MICROS * Math.min(4, 1 + failureCount / addresses.size());
   }
 
   private void sendProbe() {

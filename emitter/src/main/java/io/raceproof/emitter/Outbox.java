@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   private static final int BATCH_OVERHEAD_BYTES = 160;
   private static final int MAX_IN_FLIGHT_COUNT = 32;
-  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+  private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+  /**
+   * A refusal halves the window and a failover resets it, so that resending adds little to an
+   * overload.
+   */
+  private static final int MIN_WINDOW_BYTES = 32 << 10;
 
   /** The default window deadline. An older batch is already late, so newer ones go first. */
   private static final long LATE_MICROS = 15_000_000;
@@ -19,6 +25,7 @@ final class Outbox {
   private final TreeMap<Long, Entry> unsent = new TreeMap<>();
   private final TreeMap<Long, Entry> late = new TreeMap<>();
   private final Map<Long, Entry> inFlight = new LinkedHashMap<>();
+  private int windowBytes = MIN_WINDOW_BYTES;
   private long storedBytes;
   private long acknowledgedEventCount;
   private long refusedEventCount;
@@ -39,7 +46,7 @@ final class Outbox {
     if (source.isEmpty()
         || inFlight.size() >= MAX_IN_FLIGHT_COUNT
         || inFlight.values().stream().mapToLong(entry -> entry.batch.length()).sum()
-            >= MAX_IN_FLIGHT_BYTES) {
+            >= windowBytes) {
       return null;
     }
     Map.Entry<Long, Entry> next = source.pollFirstEntry();
@@ -52,6 +59,7 @@ final class Outbox {
     Entry entry = inFlight.remove(sequence);
     if (entry != null) {
       acknowledgedEventCount += entry.eventCount;
+      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + entry.batch.length());
       storedBytes -= entry.batch.length() + BATCH_OVERHEAD_BYTES;
     }
   }
@@ -60,11 +68,13 @@ final class Outbox {
     Entry entry = inFlight.remove(sequence);
     if (entry != null) {
       refusedEventCount += entry.eventCount;
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
       unsent.put(sequence, entry);
     }
   }
 
   void requeueInFlightBatches() {
+    windowBytes = MIN_WINDOW_BYTES;
     unsent.putAll(inFlight);
     inFlight.clear();
   }

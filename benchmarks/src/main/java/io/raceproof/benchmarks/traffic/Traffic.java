@@ -31,7 +31,7 @@ public final class Traffic {
   private static final int FLOW_COUNT = 32;
   private static final int MAX_CALL_DEPTH = 5;
   private static final int EVENTS_PER_HOP = 6;
-  
+
   private static final int MAX_SERVICE_COUNT = 400;
 
   private record CallTree(int serviceIndex, int depth, List<CallTree> callees) {}
@@ -51,8 +51,7 @@ public final class Traffic {
 
   private Traffic(long seed, int emitterCount) {
     random = new SplittableRandom(seed);
-    serviceCount =
-        Math.min(MAX_SERVICE_COUNT, emitterCount);
+    serviceCount = Math.min(MAX_SERVICE_COUNT, emitterCount);
     recordings = Stream.<List<Recording>>generate(ArrayList::new).limit(emitterCount).toList();
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,22 +85,29 @@ final class CandidateAssembler {
         .filter(job -> job.assembly.isDecidable(view))
         .limit(Math.max(0, MAX_LOOKUP_COUNT - lookups.getPendingCount()))
         .toList()
-        .forEach(this::startLookup);
+        .forEach(job -> startLookup(job, view, List.of()));
   }
 
-  private void startLookup(Job job) {
-    WindowView view = views.get();
-    List<LookupKey> keys = job.assembly.listKeys();
+  /**
+   * Continues the round of lookups that began under {@code view} and has covered {@code searched}.
+   */
+  private void startLookup(Job job, WindowView view, List<LookupKey> searched) {
+    List<LookupKey> keys = job.assembly.listUncoveredKeys(searched);
     job.busy = true;
     lookups.startLookup(
-        keys, result -> handleResult(job, view, keys, result), () -> job.busy = false);
+        keys,
+        result -> {
+          job.assembly.addResult(keys, result);
+          handleResult(job, view, Stream.concat(searched.stream(), keys.stream()).toList(), result);
+        },
+        () -> job.busy = false);
   }
 
-  private void handleResult(Job job, WindowView view, List<LookupKey> keys, LookupResult result) {
-    job.assembly.addResult(keys, result);
+  private void handleResult(
+      Job job, WindowView view, List<LookupKey> searched, LookupResult result) {
     job.earliestMicros = job.assembly.getEarliestMicros();
-    if (!job.assembly.isCoveredBy(keys)) {
-      startLookup(job);
+    if (!job.assembly.listUncoveredKeys(searched).isEmpty()) {
+      startLookup(job, view, searched);
       return;
     }
     Candidate candidate = job.assembly.findCandidate(view, result.patternUsages());

@@ -38,7 +38,7 @@ final class CandidateAssembly {
   private final CollectorSettings settings;
   private final TraceClosure closure;
   private final Map<Long, Long> searchedFromMicros = new HashMap<>();
-  private final Set<Long> wholeRelatedIds = new HashSet<>();
+  private final Set<Long> wholeTraceIds = new HashSet<>();
   private final Set<MissingEvidence> lookupEvidence = new LinkedHashSet<>();
 
   CandidateAssembly(WitnessOffer offer, CollectorSettings settings) {
@@ -59,12 +59,10 @@ final class CandidateAssembly {
         .reduce(offer.witness().startMicros(), Math::min);
   }
 
-  List<LookupKey> listKeys() {
+  private List<LookupKey> listKeys() {
     List<LookupKey> keys = new ArrayList<>();
-    Stream.concat(
-            closure.listRequiredTraces().stream(),
-            closure.listRelatedTraces().stream()
-                .filter(trace -> !wholeRelatedIds.contains(trace.traceId())))
+    Stream.concat(closure.listRequiredTraces().stream(), closure.listRelatedTraces().stream())
+        .filter(trace -> !wholeTraceIds.contains(trace.traceId()))
         .forEach(
             trace -> {
               long nearMicros = offer.witness().startMicros();
@@ -92,14 +90,15 @@ final class CandidateAssembly {
     closure.addEvents(result.events());
   }
 
-  /** Whether a lookup of {@code searched} covered everything that its result revealed. */
-  boolean isCoveredBy(List<LookupKey> searched) {
+  /** Returns the keys that the results so far have revealed and {@code searched} does not cover. */
+  List<LookupKey> listUncoveredKeys(List<LookupKey> searched) {
     return listKeys().stream()
-        .allMatch(
+        .filter(
             key ->
                 searched.stream()
-                    .anyMatch(
-                        other -> other.id() == key.id() && other.fromMicros() <= key.fromMicros()));
+                    .noneMatch(
+                        other -> other.id() == key.id() && other.fromMicros() <= key.fromMicros()))
+        .toList();
   }
 
   /** Whether a lookup that begins under {@code view} could complete the candidate. */
@@ -115,7 +114,7 @@ final class CandidateAssembly {
   /**
    * Returns the candidate, or null if events may still arrive.
    *
-   * @param view the windows as they were before the last lookup began
+   * @param view the windows as they were before the last round of lookups began
    */
   @Nullable Candidate findCandidate(WindowView view, List<PatternUsage> patternUsages) {
     List<Trace> traces = new ArrayList<>(closure.listRequiredTraces());
@@ -136,7 +135,7 @@ final class CandidateAssembly {
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
       if (state == State.COMPLETE) {
-        wholeRelatedIds.add(trace.traceId());
+
         traces.add(trace);
       }
       pending |=
@@ -145,6 +144,9 @@ final class CandidateAssembly {
                   || TraceCompleteness.getStartMicros(trace) < view.coverage().fromMicros());
     }
     if (pending && missing.isEmpty()) {
+      // The witness's own traces may gain detached work while the candidate waits.
+      wholeTraceIds.remove(offer.witness().first().traceId());
+      wholeTraceIds.remove(offer.witness().second().traceId());
       return null;
     }
     traces.removeIf(trace -> trace.events().isEmpty());
@@ -169,7 +171,11 @@ final class CandidateAssembly {
     Completeness open = new Completeness(State.OPEN, List.of());
     String missingPart = TraceCompleteness.findMissingPart(trace);
     if (missingPart == null) {
-      return isRecent(TraceCompleteness.getAbandonedCallMicros(trace), view) ? open : windows;
+      if (isRecent(TraceCompleteness.getAbandonedCallMicros(trace), view)) {
+        return open;
+      }
+      wholeTraceIds.add(trace.traceId());
+      return windows;
     }
     List<MissingEvidence> losses = TraceCompleteness.listLosses(trace, view);
     boolean timedOut =

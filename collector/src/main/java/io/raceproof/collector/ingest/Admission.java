@@ -1,48 +1,53 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.analysis.window.Windows;
-import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
+import io.raceproof.collector.replication.StorageQueue;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.wire.Frame;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when batches are refused and when the fleet samples. Recording pauses while most
- * collectors keep refusing, and then resumes everywhere at the same second for at least one slice,
- * so the recorded share of time adapts to the capacity. Confined to the collector's thread.
+ * Decides when batches are refused and when the fleet samples. Recording pauses when most
+ * collectors keep refusing and emitters fall behind. Once their backlogs are stored, it resumes
+ * everywhere at the same second for at least one slice, so the recorded share of time adapts to the
+ * capacity. Confined to the collector's thread.
  */
 public final class Admission {
   private static final long MAX_SHUFFLE_LAG_MICROS = 2_000_000;
   private static final long OVERLOAD_HOLD_MICROS = 2_500_000;
   private static final long SAMPLE_AFTER_MICROS = 5_000_000;
-  private static final long SAMPLING_LEASE_MICROS = 2_000_000;
+  private static final long BACKLOG_MICROS = 1_000_000;
+  private static final long SAMPLING_LEASE_MICROS = 1_300_000;
   private static final long SLICE_MICROS = 10_000_000;
 
   /** One slice of this many is recorded even if the overload never ends. */
   private static final int MAX_SAMPLING_PERIOD = 16;
 
-  private final CollectorSettings settings;
+  private final StorageQueue storage;
   private final Peers peers;
   private final BatchLog log;
   private final Replicator replicator;
   private final Scheduler scheduler;
   private long shuffleLagMicros;
   private long overloadedUntilMicros;
+  private long overloadedSinceMicros;
+  private long laggingUntilMicros;
+  private long backlogUntilMicros;
   private long lastNormalLoadMicros;
   private long requestedUntilMicros;
   private Frame.Sampling sampling = Frame.Sampling.NONE;
 
   public Admission(
-      CollectorSettings settings,
-      Peers peers,
-      BatchLog log,
-      Replicator replicator,
-      Scheduler scheduler) {
-    this.settings = settings;
+      StorageQueue storage, Peers peers, BatchLog log, Replicator replicator, Scheduler scheduler) {
+    this.storage = storage;
     this.peers = peers;
     this.log = log;
     this.replicator = replicator;
@@ -60,8 +65,7 @@ public final class Admission {
     if (log.isFull()) {
       return Refusal.LOG_FULL;
     }
-    return replicator.getPendingBytes() > settings.getQueueBytes()
-            || shuffleLagMicros > MAX_SHUFFLE_LAG_MICROS
+    return storage.isFull() || shuffleLagMicros > MAX_SHUFFLE_LAG_MICROS
         ? Refusal.OVERLOADED
         : null;
   }
@@ -74,8 +78,12 @@ public final class Admission {
     long leaseEndMicros = Windows.getStart(wallMicros + SAMPLING_LEASE_MICROS);
     if (!isClusterOverloaded()) {
       lastNormalLoadMicros = now;
-    } else if (now - lastNormalLoadMicros > SAMPLE_AFTER_MICROS + OVERLOAD_HOLD_MICROS
-        && (isSampling() || wallMicros >= sampling.untilMicros() + SLICE_MICROS)) {
+    }
+    boolean starts =
+        now - lastNormalLoadMicros > SAMPLE_AFTER_MICROS
+            && now < laggingUntilMicros
+            && wallMicros >= sampling.untilMicros() + SLICE_MICROS;
+    if (starts || (isSampling() && isHalfOfCollectors(PeerMessage.Load::backlogged))) {
       requestedUntilMicros = leaseEndMicros;
     }
     requestedUntilMicros =
@@ -100,7 +108,9 @@ public final class Admission {
   public PeerMessage.Load getLoad(int connectionCount) {
     return new PeerMessage.Load(
         connectionCount,
+        log.estimateDelayMicros(),
         scheduler.getMonotonicMicros() < overloadedUntilMicros,
+        scheduler.getMonotonicMicros() < backlogUntilMicros,
         requestedUntilMicros);
   }
 
@@ -108,13 +118,42 @@ public final class Admission {
     return sampling;
   }
 
-  void recordOverload() {
-    overloadedUntilMicros = scheduler.getMonotonicMicros() + OVERLOAD_HOLD_MICROS;
+  /** Learns how far behind its emitter is from a batch that has just arrived. */
+  void observeBatch(BatchHeader header) {
+    long ageMicros =
+        header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
+    if (ageMicros > BACKLOG_MICROS) {
+      backlogUntilMicros = scheduler.getMonotonicMicros() + BACKLOG_MICROS / 2;
+    }
+    if (ageMicros > SAMPLE_AFTER_MICROS
+        || (!header.gaps().isEmpty()
+            && header.gaps().stream().anyMatch(gap -> gap.cause() == Gap.Cause.BUFFER_FULL))) {
+      laggingUntilMicros = scheduler.getMonotonicMicros() + OVERLOAD_HOLD_MICROS;
+    }
   }
 
-  boolean isClusterOverloaded() {
-    return 2 * peers.streamProgress().filter(progress -> progress.load().overloaded()).count()
-        > peers.getMap().collectors().size();
+  void recordOverload() {
+    long now = scheduler.getMonotonicMicros();
+    if (now >= overloadedUntilMicros) {
+      overloadedSinceMicros = now;
+    }
+    overloadedUntilMicros = now + OVERLOAD_HOLD_MICROS;
+  }
+
+  /** Whether this collector stays overloaded while most others are not. */
+  boolean isOverloadedAlone() {
+    return scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
+        && !isClusterOverloaded();
+  }
+
+  private boolean isClusterOverloaded() {
+    return isHalfOfCollectors(PeerMessage.Load::overloaded);
+  }
+
+  private boolean isHalfOfCollectors(Predicate<PeerMessage.Load> condition) {
+    List<PeerMessage.Load> loads = peers.streamProgress().map(PeerMessage.Progress::load).toList();
+    return 2 * loads.stream().filter(condition).count()
+        >= Math.max(2, peers.getMap().collectors().size());
   }
 
   /**

@@ -2,7 +2,7 @@ package io.raceproof.collector.ingest;
 
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
-import io.raceproof.collector.replication.Replicator;
+import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.cluster.EmitterRegistration;
@@ -20,13 +20,16 @@ import java.util.function.Consumer;
  * fsynced, or is refused. Confined to the collector's thread.
  */
 public final class Ingestor {
-  private static final int MIN_RETRY_MILLIS = 400;
-  private static final int RETRY_SPREAD_MILLIS = 800;
+  private static final int MIN_RETRY_MILLIS = 50;
+
+  /** Spreads the retries so that their total rate does not depend on the number of emitters. */
+  private static final int RETRY_MILLIS_PER_EMITTER = 2;
+
   private static final int MAX_PORT = 65_535;
 
   private final Peers peers;
   private final Admission admission;
-  private final Replicator replicator;
+  private final StorageQueue storage;
   private final Scheduler scheduler;
   private final Consumer<EmitterRegistration> onRegistration;
   private final Map<EmitterLink, Long> emitterIds = new LinkedHashMap<>();
@@ -37,12 +40,12 @@ public final class Ingestor {
   public Ingestor(
       Peers peers,
       Admission admission,
-      Replicator replicator,
+      StorageQueue storage,
       Scheduler scheduler,
       Consumer<EmitterRegistration> onRegistration) {
     this.peers = peers;
     this.admission = admission;
-    this.replicator = replicator;
+    this.storage = storage;
     this.scheduler = scheduler;
     this.onRegistration = onRegistration;
   }
@@ -137,35 +140,40 @@ public final class Ingestor {
     if (header.id().emitterId() != emitterId || sequence < 0) {
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
     }
-    Refusal refusal = admission.findRefusal();
+    admission.observeBatch(header);
+    Refusal refusal = storage.hasBatch(header.id()) ? null : admission.findRefusal();
     if (refusal != null) {
-      refuseBatch(link, sequence, refusal);
+      refuseBatch(link, header, refusal);
       return;
     }
-    replicator.storeBatch(
+    storage.addBatch(
         batch,
-        () -> {
-          acknowledgedEventCount += header.eventCount();
-          link.sendFrame(new Frame.Ack(sequence));
-        },
-        () -> refuseBatch(link, sequence, Refusal.LOG_FULL));
+        durable -> {
+          if (durable) {
+            acknowledgedEventCount += header.eventCount();
+            link.sendFrame(new Frame.Ack(sequence));
+          } else {
+            refuseBatch(link, header, Refusal.LOG_FULL);
+          }
+        });
   }
 
   /**
    * Also closes the connection, which makes the emitter fail over, unless no collector is better
    * off.
    */
-  private void refuseBatch(EmitterLink link, long sequence, Refusal refusal) {
+  private void refuseBatch(EmitterLink link, BatchHeader header, Refusal refusal) {
+    long sequence = header.id().sequence();
     int retryMillis =
         MIN_RETRY_MILLIS
             + Math.floorMod(
                 Hashing.combineHashes(sequence, scheduler.getMonotonicMicros()),
-                RETRY_SPREAD_MILLIS);
+                1 + RETRY_MILLIS_PER_EMITTER * emitterIds.size());
     link.sendFrame(new Frame.Refused(sequence, retryMillis, refusal.getDescription()));
     if (refusal == Refusal.OVERLOADED) {
       admission.recordOverload();
     }
-    if (refusal != Refusal.OVERLOADED || !admission.isClusterOverloaded()) {
+    if (refusal != Refusal.OVERLOADED || admission.isOverloadedAlone()) {
       closeLink(link);
     }
   }

@@ -24,24 +24,33 @@ public final class BatchLog {
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final long SEGMENT_MICROS = 5_000_000;
   private static final long COMMIT_INTERVAL_MICROS = 50_000;
+  private static final long TARGET_COMMIT_MICROS = 200_000;
+  private static final int MIN_GROUP_BYTES = 128 << 10;
 
   /** Left free for the controller's state, which may share the volume. */
   private static final long RESERVED_BYTES = 256L << 20;
 
   private record Append(
-      LogRecord record, Batch batch, Consumer<LogEntry> onDurable, Runnable onFailure) {}
+      long queuedMicros,
+      LogRecord record,
+      Batch batch,
+      Consumer<LogEntry> onDurable,
+      Runnable onFailure) {}
 
   private final Disk disk;
   private final Scheduler scheduler;
   private final Worker writer;
   private final long maxBytes;
   private final List<Segment> segments = new ArrayList<>();
-  private List<Append> queue = new ArrayList<>();
+  private long maxGroupBytes = MIN_GROUP_BYTES;
+  private final List<Append> queue = new ArrayList<>();
   private @Nullable Segment openSegment;
   private long openedMicros;
   private long nextSegmentId;
   private long nextCommitMicros;
   private boolean commitPending;
+  private List<Append> committing = List.of();
+  private long lastDelayMicros;
   private long pendingBytes;
   private long storedBytes;
   private long writtenBytes;
@@ -66,7 +75,7 @@ public final class BatchLog {
   public void appendBatch(
       Batch batch, long receivedMicros, Consumer<LogEntry> onDurable, Runnable onFailure) {
     LogRecord record = new LogRecord(receivedMicros, batch.bytes());
-    queue.add(new Append(record, batch, onDurable, onFailure));
+    queue.add(new Append(scheduler.getMonotonicMicros(), record, batch, onDurable, onFailure));
     pendingBytes += record.getLength();
     scheduleCommit();
   }
@@ -139,6 +148,17 @@ public final class BatchLog {
     return pendingBytes;
   }
 
+  /** Returns how long the oldest append that is not durable has waited, or 0. */
+  public long measureWaitMicros() {
+    List<Append> oldest = committing.isEmpty() ? queue : committing;
+    return oldest.isEmpty() ? 0 : scheduler.getMonotonicMicros() - oldest.get(0).queuedMicros;
+  }
+
+  /** Returns about how long an append takes at present. */
+  public long estimateDelayMicros() {
+    return pendingBytes == 0 ? 0 : Math.max(lastDelayMicros, measureWaitMicros());
+  }
+
   public long getStoredBytes() {
     return storedBytes;
   }
@@ -166,8 +186,8 @@ public final class BatchLog {
       segments.add(openSegment);
     }
     Segment segment = openSegment;
-    List<Append> group = queue;
-    queue = new ArrayList<>();
+    List<Append> group = takeGroup();
+    committing = group;
     writer.submitTask(
         () -> {
           disk.appendBytes(
@@ -190,7 +210,29 @@ public final class BatchLog {
         });
   }
 
+  /**
+   * Limits a commit's duration, so that a saturated disk acknowledges steadily and not in bursts.
+   * Half of the queue always fits, so a disk with a high latency keeps its throughput.
+   */
+  private List<Append> takeGroup() {
+    int count = 0;
+    for (long bytes = 0;
+        count < queue.size() && bytes < Math.max(maxGroupBytes, pendingBytes / 2);
+        count++) {
+      bytes += queue.get(count).record.getLength();
+    }
+    List<Append> group = List.copyOf(queue.subList(0, count));
+    queue.subList(0, count).clear();
+    return group;
+  }
+
   private void finishCommit(Segment segment, List<Append> group, boolean durable) {
+    long commitMicros =
+        scheduler.getMonotonicMicros() - (nextCommitMicros - COMMIT_INTERVAL_MICROS);
+    long groupBytes = group.stream().mapToLong(append -> append.record.getLength()).sum();
+    maxGroupBytes = MIN_GROUP_BYTES + groupBytes * TARGET_COMMIT_MICROS / Math.max(1, commitMicros);
+    lastDelayMicros = measureWaitMicros();
+    committing = List.of();
     for (Append append : group) {
       int length = append.record.getLength();
       pendingBytes -= length;

@@ -16,6 +16,7 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
+import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.collector.shuffle.ShardHost;
 import io.raceproof.collector.shuffle.Shuffler;
 import io.raceproof.collector.window.EmitterOwner;
@@ -44,6 +45,7 @@ public final class CollectorNode {
   private final BatchLog log;
   private final Shuffler shuffler;
   private final Replicator replicator;
+  private final StorageQueue storage;
   private final Admission admission;
   private final Ingestor ingestor;
   private final ShardHost shards;
@@ -87,8 +89,9 @@ public final class CollectorNode {
     lookupServer =
         new LookupServer(log, peers, platform.createWorker("lookup"), shards::listPatternUsages);
     controller = new ControllerLink(platform, peers, owner, this::installMap, this::getStatus);
-    admission = new Admission(settings, peers, log, replicator, scheduler);
-    ingestor = new Ingestor(peers, admission, replicator, scheduler, controller::registerEmitter);
+    storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
+    admission = new Admission(storage, peers, log, replicator, scheduler);
+    ingestor = new Ingestor(peers, admission, storage, scheduler, controller::registerEmitter);
   }
 
   public void startTimers() {
@@ -212,7 +215,7 @@ public final class CollectorNode {
     List<WindowDefect> defects = addEviction(owner.getView(recentMicros)).coverage().defects();
     boolean drained =
         peers.isSelfDraining()
-            && replicator.getPendingBytes() == 0
+            && storage.isEmpty()
             && shuffler.getPendingEventCount() == 0
             && candidates.getEarliestPinnedMicros() == Long.MAX_VALUE
             && !replicator.isRepairing()

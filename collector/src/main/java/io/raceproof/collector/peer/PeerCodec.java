@@ -2,17 +2,21 @@ package io.raceproof.collector.peer;
 
 import io.raceproof.analysis.window.BatchReceipt;
 import io.raceproof.protocol.batch.BatchHeaderCodec;
+import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.EventCodec;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The bytes of a {@link PeerMessage}: a type code, then binary fields for the messages that carry
- * batches or accesses, and JSON for the others.
+ * batches, accesses or events, and JSON for the others.
  */
 public final class PeerCodec {
   private static final int FIRST_TYPE_CODE = 33;
@@ -56,6 +60,9 @@ public final class PeerCodec {
             writer.writeList(receipt.patternIds(), writer::writeLong);
           });
       rest = request.chunks();
+    } else if (message instanceof PeerMessage.LookupReply reply) {
+      writeLookupReply(writer, reply);
+      return Bytes.EMPTY;
     } else {
       rest = Bytes.wrap(Json.encodeValue(message));
     }
@@ -85,6 +92,49 @@ public final class PeerCodec {
                       Set.copyOf(reader.readList(reader::readLong))));
       return new PeerMessage.ShuffleRequest(epoch, roundId, reader.readBytes(), receipts);
     }
-    return Json.decodeValue(reader.readBytes().unwrap(), type);
+    return type == PeerMessage.LookupReply.class
+        ? readLookupReply(reader)
+        : Json.decodeValue(reader.readBytes().unwrap(), type);
+  }
+
+  private static void writeLookupReply(ByteWriter writer, PeerMessage.LookupReply reply) {
+    EventCodec codec = new EventCodec();
+    writer.writeVarLong(reply.epoch());
+    writer.writeVarLong(reply.requestId());
+    writer.writeList(reply.events(), event -> codec.writeNext(writer, writer, event));
+    for (List<BatchId> ids : List.of(reply.readBatches(), reply.unreadBatches())) {
+      writer.writeList(
+          ids,
+          id -> {
+            writer.writeLong(id.emitterId());
+            writer.writeVarLong(id.sequence());
+          });
+    }
+    writer.writeList(
+        reply.patternUsages(),
+        usage -> {
+          writer.writeLong(usage.patternId());
+          writer.writeBoolean(usage.read());
+          writer.writeBoolean(usage.consumed());
+          writer.writeBoolean(usage.rewritten());
+        });
+  }
+
+  private static PeerMessage.LookupReply readLookupReply(ByteReader reader) {
+    EventCodec codec = new EventCodec();
+    Supplier<BatchId> ids = () -> new BatchId(reader.readLong(), reader.readVarLong());
+    return new PeerMessage.LookupReply(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(() -> codec.readNext(reader, reader)),
+        reader.readList(ids),
+        reader.readList(ids),
+        reader.readList(
+            () ->
+                new PatternUsage(
+                    reader.readLong(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readBoolean())));
   }
 }

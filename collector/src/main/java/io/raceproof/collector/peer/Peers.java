@@ -111,4 +111,10 @@ public final class Peers {
     return report != null
         && report.monotonicMicros > scheduler.getMonotonicMicros() - SILENCE_MICROS;
   }
+
+  /** Returns how long an append to the log of {@code member} takes, or 0 if unknown. */
+  public long getWriteDelayMicros(Member member) {
+    Report report = reports.get(member.incarnation());
+    return report == null ? 0 : report.progress.load().writeDelayMicros();
+  }
 }

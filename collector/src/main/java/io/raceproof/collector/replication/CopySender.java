@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * retries until one has stored it. A peer that is slow or refuses is replaced. Confined to the
  * collector's thread.
  */
-public final class CopySender {
+final class CopySender {
   private static final long FIRST_TIMEOUT_MICROS = 700_000;
   private static final long MAX_TIMEOUT_MICROS = 8_000_000;
   private static final long REFUSAL_DELAY_MICROS = 200_000;
+  private static final long DELAY_TOLERANCE_MICROS = 200_000;
   private static final long SUSPICION_MICROS = 3_000_000;
 
   private static final class Copy {
@@ -30,6 +31,7 @@ public final class CopySender {
     long peerIncarnation;
     long timeoutMicros = FIRST_TIMEOUT_MICROS;
     long retryAtMicros;
+    boolean refused;
 
     Copy(PeerMessage.CopyRequest request, LongConsumer onStored) {
       this.request = request;
@@ -44,32 +46,32 @@ public final class CopySender {
   private @Nullable Member target;
   private long rotation;
   private long nextCopyId;
-  private long pendingBytes;
 
-  public CopySender(Peers peers, Scheduler scheduler) {
+  CopySender(Peers peers, Scheduler scheduler) {
     this.peers = peers;
     this.scheduler = scheduler;
     this.rotation = peers.getSelf().incarnation();
   }
 
   /** Passes {@code onStored} the incarnation of the peer that has fsynced {@code batch}. */
-  public void sendCopy(Bytes batch, long receivedMicros, LongConsumer onStored) {
+  void sendCopy(Bytes batch, long receivedMicros, LongConsumer onStored) {
     Copy copy =
         new Copy(new PeerMessage.CopyRequest(nextCopyId++, receivedMicros, batch), onStored);
     copies.put(copy.request.copyId(), copy);
-    pendingBytes += batch.length();
+
     transmitCopy(copy);
   }
 
-  public void handleReply(Member sender, PeerMessage.CopyReply reply) {
+  void handleReply(Member sender, PeerMessage.CopyReply reply) {
     for (long copyId : reply.copyIds()) {
       Copy copy = copies.get(copyId);
       if (copy != null && reply.stored()) {
         copies.remove(copyId);
-        pendingBytes -= copy.request.batch().length();
+
         copy.onStored.accept(sender.incarnation());
       } else if (copy != null && copy.peerIncarnation == sender.incarnation()) {
         copy.retryAtMicros = scheduler.getMonotonicMicros() + REFUSAL_DELAY_MICROS;
+        copy.refused = true;
       }
     }
   }
@@ -77,13 +79,19 @@ public final class CopySender {
   /**
    * Moves on to the next peer and resends the overdue copies. One target at a time keeps writes
    * large, and rotating spreads a takeover over all collectors.
+   *
+   * @param localDelayMicros this collector's own write delay; a peer that is equally slow is not
+   *     overdue
    */
-  public void rotateTarget() {
+  void rotateTarget(long localDelayMicros) {
     long now = scheduler.getMonotonicMicros();
     suspectedUntilMicros.values().removeIf(until -> until <= now);
     List<Copy> overdue =
         copies.values().stream()
-            .filter(copy -> copy.retryAtMicros <= now || !peers.isActive(copy.peerIncarnation))
+            .filter(
+                copy ->
+                    copy.retryAtMicros + (copy.refused ? 0 : 2 * localDelayMicros) <= now
+                        || !peers.isActive(copy.peerIncarnation))
             .toList();
     overdue.forEach(copy -> suspectedUntilMicros.put(copy.peerIncarnation, now + SUSPICION_MICROS));
     List<Member> eligible =
@@ -97,21 +105,23 @@ public final class CopySender {
         preferMembers(
             preferMembers(eligible, peers::isResponsive),
             member -> !suspectedUntilMicros.containsKey(member.incarnation()));
+    long minDelayMicros = choices.stream().mapToLong(peers::getWriteDelayMicros).min().orElse(0);
+    choices =
+        preferMembers(
+            choices,
+            member -> peers.getWriteDelayMicros(member) < minDelayMicros + DELAY_TOLERANCE_MICROS);
     target = choices.isEmpty() ? null : choices.get(Math.floorMod(rotation++, choices.size()));
     overdue.forEach(this::transmitCopy);
   }
 
-  public boolean hasTarget() {
+  boolean hasTarget() {
     return target != null;
-  }
-
-  public long getPendingBytes() {
-    return pendingBytes;
   }
 
   private void transmitCopy(Copy copy) {
     if (target != null) {
       copy.peerIncarnation = target.incarnation();
+      copy.refused = false;
       copy.retryAtMicros = scheduler.getMonotonicMicros() + copy.timeoutMicros;
       copy.timeoutMicros = Math.min(MAX_TIMEOUT_MICROS, 2 * copy.timeoutMicros);
       peers.sendMessage(target, copy.request);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replicator {
   private static final int REPAIR_BYTES = 4 << 20;
+  private static final long MAX_COPY_WAIT_MICROS = 2_000_000;
 
   private final BatchLog log;
   private final Peers peers;
@@ -88,6 +89,8 @@ public final class Replicator {
     // The margin over the emitters' limit lets accepted batches finish before new ones start.
     if (log.isFull()
         || log.getPendingBytes() > 2 * settings.getQueueBytes()
+        || (log.measureWaitMicros() > MAX_COPY_WAIT_MICROS
+            && log.getPendingBytes() > StorageQueue.NEGLIGIBLE_BYTES)
         || peers.isSelfDraining()) {
       refuse.run();
       return;
@@ -147,7 +150,7 @@ public final class Replicator {
       entry.markOwned();
       queueRepair(entry);
     }
-    sender.rotateTarget();
+    sender.rotateTarget(log.estimateDelayMicros());
   }
 
   /** Resends overdue copies and continues the repair. */
@@ -161,7 +164,7 @@ public final class Replicator {
       peers.broadcastMessage(new PeerMessage.CopiesLost(List.copyOf(unreadableIds)));
       unreadableIds.clear();
     }
-    sender.rotateTarget();
+    sender.rotateTarget(log.estimateDelayMicros());
     List<LogEntry> entries = new ArrayList<>();
     while (!repairQueue.isEmpty()
         && (repairQueue.getFirst().isDeleted()
@@ -191,11 +194,6 @@ public final class Replicator {
 
   public boolean isRepairing() {
     return !unrepaired.isEmpty();
-  }
-
-  /** Returns the bytes of new batches that wait for the slower of the two copies. */
-  public long getPendingBytes() {
-    return Math.max(log.getPendingBytes(), sender.getPendingBytes() - repairBytesInFlight);
   }
 
   private void takeOwnership(LogEntry entry, Batch batch) {

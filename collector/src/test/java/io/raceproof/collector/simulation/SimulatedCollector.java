@@ -56,10 +56,11 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
         new Platform(
             process,
             name ->
-                process.createWorker(
-                    () ->
-                        cluster.network.drawDelayMicros()
-                            + (name.equals("log") ? diskDelayMicros : 0)),
+                name.equals("log")
+                    ? process.createWorker(
+                        () -> cluster.network.drawDelayMicros() + diskDelayMicros,
+                        getDisk()::takeWriteMicros)
+                    : process.createWorker(cluster.network::drawDelayMicros, () -> 0),
             getDisk(),
             this::probeAddress,
             this,

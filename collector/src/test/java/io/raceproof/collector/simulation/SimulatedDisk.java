@@ -3,19 +3,28 @@ package io.raceproof.collector.simulation;
 import io.raceproof.collector.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 
 /** Segments in memory. A power loss keeps synced bytes and a random prefix of the others. */
 final class SimulatedDisk implements Disk {
+  private record Location(long segmentId, int offset) {}
+
+  /** Where each appended part was put, by its checksum. */
+  private final Map<Long, List<Location>> locations = new HashMap<>();
+
   private final TreeMap<Long, byte[]> segments = new TreeMap<>();
   private final Map<Long, Integer> syncedLengths = new HashMap<>();
   private final boolean honorsSync;
+  long bytesPerSecond = Long.MAX_VALUE;
   private boolean full;
+  private long unchargedBytes;
 
   SimulatedDisk(boolean honorsSync) {
     this.honorsSync = honorsSync;
@@ -32,7 +41,13 @@ final class SimulatedDisk implements Disk {
     ByteBuffer next =
         ByteBuffer.allocate(previous.length + parts.stream().mapToInt(ByteBuffer::remaining).sum())
             .put(previous);
-    parts.forEach(next::put);
+    for (ByteBuffer part : parts) {
+      locations
+          .computeIfAbsent(computeChecksum(part.duplicate()), unused -> new ArrayList<>())
+          .add(new Location(segmentId, next.position()));
+      next.put(part);
+    }
+    unchargedBytes += next.capacity() - previous.length;
     segments.put(
         segmentId,
         full ? Arrays.copyOf(next.array(), (previous.length + next.capacity()) / 2) : next.array());
@@ -68,6 +83,13 @@ final class SimulatedDisk implements Disk {
     return full ? 0 : Long.MAX_VALUE;
   }
 
+  /** Returns the time that the writes since the previous call take. */
+  long takeWriteMicros() {
+    long micros = unchargedBytes * EventQueue.SECOND / bytesPerSecond;
+    unchargedBytes = 0;
+    return micros;
+  }
+
   void setFull(boolean value) {
     full = value;
   }
@@ -101,6 +123,7 @@ final class SimulatedDisk implements Disk {
     SimulatedDisk snapshot = new SimulatedDisk(honorsSync);
     segments.forEach((id, bytes) -> snapshot.segments.put(id, bytes.clone()));
     snapshot.syncedLengths.putAll(syncedLengths);
+    locations.forEach((checksum, list) -> snapshot.locations.put(checksum, new ArrayList<>(list)));
     return snapshot;
   }
 
@@ -109,17 +132,21 @@ final class SimulatedDisk implements Disk {
    * format.
    */
   boolean hasSynced(byte[] content) {
-    for (Map.Entry<Long, byte[]> segment : segments.descendingMap().entrySet()) {
-      byte[] bytes = segment.getValue();
-      for (int offset = syncedLengths.getOrDefault(segment.getKey(), 0) - content.length;
-          offset >= 0;
-          offset--) {
-        if (bytes[offset] == content[0]
-            && Arrays.equals(bytes, offset, offset + content.length, content, 0, content.length)) {
-          return true;
-        }
+    for (Location location :
+        locations.getOrDefault(computeChecksum(ByteBuffer.wrap(content)), List.of())) {
+      int end = location.offset + content.length;
+      if (end <= syncedLengths.getOrDefault(location.segmentId, 0)
+          && Arrays.equals(
+              segments.get(location.segmentId), location.offset, end, content, 0, content.length)) {
+        return true;
       }
     }
     return false;
+  }
+
+  private static long computeChecksum(ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return checksum.getValue();
   }
 }

@@ -45,9 +45,10 @@ final class SimulatedProcess implements Scheduler {
   }
 
   /**
-   * Returns a worker whose tasks each take {@code durations}, with their effect halfway through.
+   * Returns a worker whose tasks each take {@code durations}, with their effect halfway through,
+   * and then {@code effectDurations}.
    */
-  Worker createWorker(LongSupplier durations) {
+  Worker createWorker(LongSupplier durations, LongSupplier effectDurations) {
     return new Worker() {
       private long idleMicros;
 
@@ -61,7 +62,8 @@ final class SimulatedProcess implements Scheduler {
             () -> {
               try {
                 T result = task.call();
-                scheduleTask(halfMicros, () -> onSuccess.accept(result));
+                scheduleTask(
+                    halfMicros + effectDurations.getAsLong(), () -> onSuccess.accept(result));
               } catch (IOException e) {
                 scheduleTask(halfMicros, () -> onFailure.accept(e));
               } catch (Exception e) {

@@ -3,6 +3,7 @@ package io.raceproof.collector.simulation;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 
 import io.raceproof.collector.simulation.FaultInjector.Fault;
+import io.raceproof.protocol.codec.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,7 +27,7 @@ final class Simulation {
     workload = new Workload(cluster);
     IntStream.range(0, cluster.queue.random.nextInt(3, 5)).forEach(index -> cluster.addCollector());
     IntStream.range(0, EMITTER_COUNT).forEach(index -> cluster.addEmitter("service" + index));
-    cluster.emitters.forEach(emitter -> workload.emitRead(emitter, 0));
+    cluster.emitters.forEach(emitter -> workload.emitRead(emitter, Bytes.EMPTY));
     cluster.queue.runFor(4 * SECOND);
   }
 

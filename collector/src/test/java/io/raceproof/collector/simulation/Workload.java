@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lost updates that each occur once, with their own key and signature, so that every access of
@@ -18,6 +19,10 @@ final class Workload {
   record Race(long keyHash, long startMicros, List<Long> traceIds) {}
 
   final List<Race> races = new ArrayList<>();
+
+  /** An emitter that takes part in no race. */
+  @Nullable SimulatedEmitter excludedEmitter;
+
   private final SimulatedCluster cluster;
 
   Workload(SimulatedCluster cluster) {
@@ -34,16 +39,12 @@ final class Workload {
             List.of(startRequest(key, endpoint), startRequest(key, endpoint))));
   }
 
-  /**
-   * Emits a request that only reads a key of the races' pattern, with a random body of {@code
-   * bodyBytes}.
-   */
-  void emitRead(SimulatedEmitter emitter, int bodyBytes) {
+  /** Emits a request that only reads a key of the races' pattern. */
+  void emitRead(SimulatedEmitter emitter, Bytes body) {
     long startMicros = emitter.readMicros();
     TraceBuilder trace =
         new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /stock");
-    byte[] body = new byte[bodyBytes];
-    cluster.queue.random.nextBytes(body);
+
     emitter.emitEvent(
         trace.createCommand(
             endStep(emitter, startMicros, 1),
@@ -51,16 +52,16 @@ final class Workload {
             AccessType.READ));
     emitter.emitEvent(
         trace.createEvent(
-            EventKind.ENTRY,
-            endStep(emitter, startMicros, 0),
-            Bytes.wrap(body),
-            List.of(),
-            List.of()));
+            EventKind.ENTRY, endStep(emitter, startMicros, 0), body, List.of(), List.of()));
   }
 
   private long startRequest(String key, String endpoint) {
-    SimulatedEmitter caller = cluster.drawElement(cluster.listRunningEmitters());
-    SimulatedEmitter callee = cluster.drawElement(cluster.listRunningEmitters());
+    List<SimulatedEmitter> emitters =
+        cluster.listRunningEmitters().stream()
+            .filter(emitter -> emitter != excludedEmitter)
+            .toList();
+    SimulatedEmitter caller = cluster.drawElement(emitters);
+    SimulatedEmitter callee = cluster.drawElement(emitters);
     long callMicros = caller.readMicros();
     callee.session.getBuffer().getClock().observePeer(callMicros);
     long entryMicros = callee.readMicros();
