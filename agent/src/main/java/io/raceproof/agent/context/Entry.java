@@ -24,6 +24,7 @@ public final class Entry {
 
   private Entry(EntryScope scope, TaskClock clock) {
     task = new Task(scope, clock);
+    scope.entryTask = task;
     step = Step.start(scope, clock.nextLabel(), scope.getSite());
   }
 

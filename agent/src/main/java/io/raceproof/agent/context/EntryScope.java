@@ -17,11 +17,13 @@ final class EntryScope {
   final long traceId;
   final long traceStartMicros;
   final StepPath entryPath;
+  volatile @Nullable Task entryTask;
   private final @Nullable CausalContext caller;
   private final List<String> heldLocks = new ArrayList<>();
   private volatile Site site;
   private volatile int lockDigest;
   private volatile boolean detached;
+  private boolean routeNamed;
 
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, long startMicros, Site site) {
@@ -46,8 +48,14 @@ final class EntryScope {
     return site;
   }
 
-  void setSite(Site entrySite) {
-    site = entrySite;
+  synchronized void nameRoute(String route) {
+    if (!routeNamed) {
+      routeNamed = true;
+      String endpoint = site.endpoint();
+      site =
+          AgentRuntime.getSites()
+              .getEntrySite(endpoint.substring(0, endpoint.indexOf(' ') + 1) + route);
+    }
   }
 
   /** Records that no caller waits for this entry's further work. */

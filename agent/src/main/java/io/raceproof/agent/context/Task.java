@@ -28,7 +28,12 @@ public final class Task implements Joinable {
   final EntryScope scope;
   final TaskClock clock;
   private final List<ConsumedValue> values = new ArrayList<>();
+  private final List<Runnable> deferredActions = new ArrayList<>();
   private volatile List<Release> releases = List.of();
+
+  /** Joined work outside this task's branch, which this task's joiners join too. */
+  private volatile List<Release> outerJoins = List.of();
+
   private volatile boolean ended;
   private volatile @Nullable Object backendState;
 
@@ -67,9 +72,33 @@ public final class Task implements Joinable {
     backendState = state;
   }
 
-  /** Names the entry's route, for the sites of all later events. */
-  public void setEndpoint(String endpoint) {
-    scope.setSite(AgentRuntime.getSites().getEntrySite(endpoint));
+  /** Replaces the inferred path in an HTTP entry's endpoint with the framework's first route. */
+  public void nameRoute(String route) {
+    scope.nameRoute(route);
+  }
+
+  /** Orders the entry's task after this one's work so far, which resumes a suspended entry. */
+  public void releaseToEntry() {
+    Task entryTask = scope.entryTask;
+    if (entryTask != null && entryTask != this) {
+      release().joinInto(entryTask);
+    }
+  }
+
+  /** Runs {@code action} once both this task and its entry's task have ended. */
+  public void deferUntilEnd(Runnable action) {
+    synchronized (this) {
+      if (!ended) {
+        deferredActions.add(action);
+        return;
+      }
+    }
+    Task entryTask = scope.entryTask;
+    if (entryTask == null || entryTask == this) {
+      action.run();
+    } else {
+      entryTask.deferUntilEnd(action);
+    }
   }
 
   public void acquireLock(String key) {
@@ -89,21 +118,28 @@ public final class Task implements Joinable {
   /** Returns all work so far, for a joiner that does not wait for this task's end. */
   public synchronized Joinable release() {
     closeBranch(clock.getBranch(), clock.releaseLabel());
-    List<Release> released = releases;
+    List<Release> released = new ArrayList<>(outerJoins);
+    released.addAll(releases);
     return joiner -> joinAll(released, joiner);
   }
 
   /** Emits the consumed values and makes the task joinable. Idempotent. */
-  public synchronized void end() {
-    if (!ended) {
+  public void end() {
+    synchronized (this) {
+      if (ended) {
+        return;
+      }
       closeBranch(clock.getBranch(), clock.nextLabel());
       ended = true;
     }
+    deferredActions.forEach(this::deferUntilEnd);
+    deferredActions.clear();
   }
 
   @Override
   public void joinInto(Task joiner) {
     if (ended) {
+      joinAll(outerJoins, joiner);
       joinAll(releases, joiner);
     }
   }
@@ -130,6 +166,10 @@ public final class Task implements Joinable {
       ByteWriter writer = new ByteWriter(32);
       last.writeTo(writer);
       emitRuntimeEvent(EventKind.JOIN, clock.nextLabel(), writer.toBytes());
+    } else if (this != scope.entryTask
+        && !branch.isInside(clock.getBranch())
+        && outerJoins.size() < Label.MAX_UNJOINED_COUNT) {
+      outerJoins = appendRelease(outerJoins, branch, last);
     }
   }
 
@@ -154,13 +194,18 @@ public final class Task implements Joinable {
 
   /** The values take the branch's last step, so that consuming them shifts no other step. */
   private void closeBranch(StepPath branch, Label last) {
-    List<Release> extended = new ArrayList<>(releases);
-    extended.add(new Release(scope.traceId, branch, last));
-    releases = extended;
+    releases = appendRelease(releases, branch, last);
     if (!values.isEmpty()) {
       emitRuntimeEvent(EventKind.VALUES, last, ConsumedValue.encodeAll(values));
       values.clear();
     }
+  }
+
+  private List<Release> appendRelease(List<Release> list, StepPath branch, Label last) {
+    List<Release> extended = new ArrayList<>(list.size() + 1);
+    extended.addAll(list);
+    extended.add(new Release(scope.traceId, branch, last));
+    return extended;
   }
 
   private void emitRuntimeEvent(EventKind kind, Label label, Bytes content) {

@@ -33,6 +33,27 @@ public final class Hooks {
               ROOT + "jdkserver",
               "sun.net.httpserver.",
               "com.sun.net.httpserver."),
+          Hook.forBootstrap(
+              "jdk-url-connection", ROOT + "urlconnection", "sun.net.www.protocol.http"),
+          Hook.forLibrary(
+              "tomcat", ROOT + "tomcat", "org.apache.coyote.", "org.apache.catalina.connector."),
+          Hook.forLibrary("jetty", ROOT + "jetty", "org.eclipse.jetty."),
+          Hook.forBootstrap("jetty-9", ROOT + "jetty9", "org.eclipse.jetty.server."),
+          Hook.forBootstrap(
+              "servlet", ROOT + "servlet", "org.apache.catalina.", "org.eclipse.jetty."),
+          Hook.forLibrary(
+              "apache-httpclient-4", ROOT + "apachehttp4", "org.apache.http.impl.client."),
+          Hook.forLibrary("apache-httpclient-5", ROOT + "apachehttp5", "org.apache.hc.client5."),
+          Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
+          Hook.forBootstrap("okio", ROOT + "okio", "okio."),
+          Hook.forBootstrap(
+              "unsupported-http",
+              ROOT + "unsupported",
+              "io.undertow.",
+              "org.springframework.web.reactive.",
+              "reactor.netty.",
+              "org.apache.hc.client5.http.impl.async.",
+              "org.eclipse.jetty.client."),
           Hook.forLibrary("jdk-http-client", ROOT + "jdkclient", "jdk.internal.net.http."));
 
   private Hooks() {}

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the first {@link #MAX_BYTES} of an HTTP body as it is transferred. Thread-safe. */
 public final class BodyCapture {
+  /** The bound on a request body that the handler ignored and that is still recorded. */
+  public static final int MAX_UNREAD_BYTES = 64 << 10;
+
   static final int MAX_BYTES = 1 << 20;
 
   private byte[] content = Bytes.EMPTY.unwrap();
@@ -20,10 +23,6 @@ public final class BodyCapture {
   /** Sets the declared length, which makes the body complete without an end of stream. */
   public synchronized void expectLength(long declaredLength) {
     expectedLength = declaredLength;
-  }
-
-  public void appendByte(int value) {
-    append(new byte[] {(byte) value}, 0, 1);
   }
 
   public synchronized void append(byte[] source, int offset, int count) {
@@ -45,15 +44,6 @@ public final class BodyCapture {
       markEnd();
     } else {
       append(source, offset, count);
-    }
-  }
-
-  /** As {@link #appendRead(byte[], int, int)}, for a read of one byte. */
-  public void appendRead(int value) {
-    if (value < 0) {
-      markEnd();
-    } else {
-      appendByte(value);
     }
   }
 

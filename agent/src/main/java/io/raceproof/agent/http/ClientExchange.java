@@ -10,6 +10,9 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedResponse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One request that an HTTP client sends, whatever the client library. Thread-safe. */
@@ -30,6 +33,11 @@ public final class ClientExchange implements Joinable {
     CAPTURE_BODY,
     /** Fail the call with the library's timeout exception, as the sandbox's schedule demands. */
     THROW_TIMEOUT
+  }
+
+  /** A library's request body. */
+  public interface BodyWriter {
+    void writeTo(OutputStream output) throws IOException;
   }
 
   public ClientExchange(Call call, RequestHead head) {
@@ -86,9 +94,30 @@ public final class ClientExchange implements Joinable {
             : Completion.FAILED);
   }
 
-  /** Orders the current task after the callee, because it has consumed the response. */
-  public void joinCurrentTask() {
+  /**
+   * Receives the response of a blocking call, and orders the current task after the callee.
+   *
+   * @return whether the body must pass through {@link #captureResponseBody}
+   */
+  public boolean consumeResponse(int statusCode, HeaderCapture headers) {
+    boolean capturesBody = receiveResponse(statusCode, headers) == NextAction.CAPTURE_BODY;
     Tracer.join(call);
+    Task task = Tracer.getCurrentTask();
+    if (capturesBody && task != null) {
+      task.deferUntilEnd(this::finish); // The application may never read the body.
+    }
+    return capturesBody;
+  }
+
+  public InputStream captureResponseBody(InputStream body) {
+    return new CapturingInputStream(body, responseBody, this::finish);
+  }
+
+  /** Lets {@code writer} write the request's whole body to {@code output}, and captures it. */
+  public void writeRequestBody(OutputStream output, BodyWriter writer) throws IOException {
+    requestBody.reset();
+    writer.writeTo(new CapturingOutputStream(output, requestBody));
+    requestBody.markEnd();
   }
 
   @Override

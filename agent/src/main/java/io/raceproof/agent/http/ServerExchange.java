@@ -1,8 +1,10 @@
 package io.raceproof.agent.http;
 
+import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Entry;
 import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -23,7 +25,17 @@ public final class ServerExchange {
   private final BodyCapture responseBody = new BodyCapture();
   private @Nullable HeaderCapture responseHeaders;
   private int status;
+  private int dispatchCount;
   private boolean finished;
+
+  /** One run of the server's handler. An asynchronous exchange has several. */
+  public record Dispatch(ServerExchange exchange, Activation activation) implements AutoCloseable {
+    @Override
+    public void close() {
+      activation.close();
+      exchange.exitDispatch();
+    }
+  }
 
   /** Starts the entry. The caller activates and ends {@link #getTask()}. */
   public ServerExchange(RequestHead head) {
@@ -45,9 +57,28 @@ public final class ServerExchange {
     return responseBody;
   }
 
-  /** Names the entry after the framework's {@code route}, such as {@code /orders/{id}}. */
-  public void setRoute(String route) {
-    getTask().setEndpoint(head.method() + " " + route);
+  /** Makes the entry's task current, for a server that may {@link #complete} on any thread. */
+  public synchronized Dispatch enterDispatch() {
+    dispatchCount++;
+    return new Dispatch(this, Tracer.activate(getTask()));
+  }
+
+  /** Emits the entry, and ends its task as soon as no dispatch runs. */
+  public synchronized void complete() {
+    finish();
+    if (dispatchCount == 0) {
+      getTask().end();
+    }
+  }
+
+  public synchronized boolean hasResponded() {
+    return responseHeaders != null;
+  }
+
+  private synchronized void exitDispatch() {
+    if (--dispatchCount == 0 && finished) {
+      getTask().end();
+    }
   }
 
   /**

@@ -1,12 +1,14 @@
 package io.raceproof.agent.redact;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces payment card numbers: digits, optionally grouped by spaces or dashes, with a card
- * network's prefix and length and a valid Luhn check digit. A token keeps the first four digits and
- * the grouping, and passes the Luhn check.
+ * Replaces payment card numbers: 13 to 19 digits with a valid Luhn check digit that have a major
+ * network's prefix and length, are grouped, or follow a name such as {@code card}. A token keeps
+ * the first four digits and the grouping, and passes the Luhn check.
  */
 final class CardNumbers {
   static final int MIN_DIGIT_COUNT = 13;
@@ -14,6 +16,9 @@ final class CardNumbers {
   private static final int KEPT_DIGIT_COUNT = 4;
   private static final int MIN_GROUP_LENGTH = 4;
   private static final int MAX_GROUP_LENGTH = 6;
+
+  private static final int NAME_DISTANCE_BYTES = 32;
+  private static final Pattern CARD_NAME = Pattern.compile("(?i)(card|\\bpan\\b|\\bcc)[^,&]*$");
 
   private CardNumbers() {}
 
@@ -78,8 +83,10 @@ final class CardNumbers {
         indices[count++] = index;
       }
       if (count >= MIN_DIGIT_COUNT
-          && hasNetworkPrefix(text, start, count)
-          && sumLuhn(text, indices, count) % 10 == 0) {
+          && sumLuhn(text, indices, count) % 10 == 0
+          && (hasNetworkPrefix(text, start, count)
+              || groupStart > start
+              || followsCardName(text, start))) {
         return Arrays.copyOf(indices, count);
       }
       int groupLength = index - groupStart;
@@ -93,14 +100,29 @@ final class CardNumbers {
     }
   }
 
+  /** The common prefixes and lengths, few enough that most numeric ids do not have them. */
   private static boolean hasNetworkPrefix(byte[] text, int start, int digitCount) {
     int second = text[start + 1] - '0';
     return switch (text[start]) {
       case '2' -> digitCount == 16 && second >= 2 && second <= 7;
-      case '3' -> digitCount >= 14 && digitCount <= 16;
-      case '4' -> digitCount == 13 || digitCount == 16 || digitCount == 19;
-      default -> digitCount >= 16;
+      case '3' ->
+          digitCount
+              == switch (second) {
+                case 4, 7 -> 15;
+                case 0, 6, 8 -> 14;
+                case 5 -> 16;
+                default -> 0;
+              };
+      default -> digitCount == 16;
     };
+  }
+
+  /** Whether a name such as {@code card_number} precedes the number at {@code start}. */
+  private static boolean followsCardName(byte[] text, int start) {
+    int length = Math.min(start, NAME_DISTANCE_BYTES);
+    return CARD_NAME
+        .matcher(new String(text, start - length, length, StandardCharsets.ISO_8859_1))
+        .find();
   }
 
   private static int sumLuhn(byte[] text, int[] indices, int count) {

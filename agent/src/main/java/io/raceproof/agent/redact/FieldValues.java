@@ -92,7 +92,7 @@ final class FieldValues {
         index = end + 1;
       } else if (character == '\\') {
         // A string of a document that is itself nested in a JSON string.
-        index = replaceUntil("\"", text, Math.min(index + 2, text.length), tokenizer) + 1;
+        index = replaceNestedString(text, Math.min(index + 2, text.length), tokenizer);
       } else if (CardNumbers.isDigit(character)) {
         index = replaceUntil(",}]eE \t\r\n", text, index, tokenizer);
       } else if (character == '{' || character == '[') {
@@ -110,6 +110,20 @@ final class FieldValues {
       }
     }
     return index;
+  }
+
+  /** The string ends at a quote that has exactly one backslash before it. */
+  private static int replaceNestedString(byte[] text, int start, Tokenizer tokenizer) {
+    int end = start;
+    while (end < text.length
+        && !(text[end] == '\\'
+            && text[end - 1] != '\\'
+            && end + 1 < text.length
+            && text[end + 1] == '"')) {
+      end++;
+    }
+    tokenizer.replaceText(text, start, end);
+    return end + 2;
   }
 
   private static int findStringEnd(byte[] text, int start) {

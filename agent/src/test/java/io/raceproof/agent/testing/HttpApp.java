@@ -26,7 +26,18 @@ public final class HttpApp implements AutoCloseable {
   private final InstrumentedJvm jvm;
 
   /** One request's response, and the trace that the test started for it. */
-  public record Exchange(long traceId, HttpResponse<String> response) {}
+  public record Exchange(long traceId, HttpResponse<String> response) {
+    public Label getResponseLabel() {
+      return CausalContext.parseHeader(
+              response.headers().firstValue(CausalContext.HEADER_NAME).orElseThrow())
+          .label();
+    }
+
+    /** Whether a caller that consumes the response is ordered after {@code event}. */
+    public boolean followsEvent(Event event) {
+      return event.position().label().precedes(getResponseLabel());
+    }
+  }
 
   public HttpApp(InstrumentedJvm jvm) {
     this.jvm = jvm;

@@ -47,6 +47,12 @@ public final class InstrumentedJvm implements AutoCloseable {
           });
   private final Queue<String> outputLines = new ConcurrentLinkedQueue<>();
   private final Process process;
+  private SerialGateHost gateHost;
+
+  public enum Mode {
+    RECORD,
+    REPLAY
+  }
 
   /** Starts {@code java} with the agent's options, followed by {@code javaArguments}. */
   public InstrumentedJvm(List<String> javaArguments) throws IOException {
@@ -74,6 +80,15 @@ public final class InstrumentedJvm implements AutoCloseable {
     new Thread(this::readOutput).start();
   }
 
+  /** In replay mode, the events come from a {@link SerialGateHost} instead of the collector. */
+  public static InstrumentedJvm start(Mode mode, List<String> javaArguments) throws IOException {
+    SerialGateHost host = mode == Mode.REPLAY ? new SerialGateHost() : null;
+    InstrumentedJvm jvm =
+        new InstrumentedJvm(javaArguments, host == null ? Map.of() : host.getEnvironment());
+    jvm.gateHost = host;
+    return jvm;
+  }
+
   /** Runs {@code mainClass} on the test class path. */
   public static InstrumentedJvm start(Class<?> mainClass, String... arguments) throws IOException {
     List<String> javaArguments =
@@ -88,7 +103,7 @@ public final class InstrumentedJvm implements AutoCloseable {
   }
 
   public List<Event> getEvents() {
-    return List.copyOf(events);
+    return gateHost == null ? List.copyOf(events) : gateHost.getEvents();
   }
 
   public List<BatchHeader> getBatchHeaders() {
@@ -135,6 +150,9 @@ public final class InstrumentedJvm implements AutoCloseable {
   public void close() throws IOException {
     process.destroyForcibly().onExit().join();
     collector.close();
+    if (gateHost != null) {
+      gateHost.close();
+    }
   }
 
   private Optional<String> findLine(String prefix) {

@@ -1,6 +1,7 @@
 package io.raceproof.agent.testing;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.GateConnection;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Stands in for a sandbox's host. It opens gates in order of arrival, each only after the previous
@@ -26,6 +28,8 @@ public final class SerialGateHost implements AutoCloseable {
   private final List<AgentMessage.GateReached> gates =
       Collections.synchronizedList(new ArrayList<>());
 
+  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+
   public SerialGateHost() throws IOException {
     new Thread(this::serveAgent).start();
   }
@@ -34,6 +38,10 @@ public final class SerialGateHost implements AutoCloseable {
     return Map.of(
         ReplayEnvironment.VARIABLE,
         new ReplayEnvironment(server.getLocalPort(), 1, "127.0.0.1", true).format());
+  }
+
+  public List<Event> getEvents() {
+    return List.copyOf(events);
   }
 
   public List<AgentMessage.GateReached> getGates() {
@@ -55,6 +63,7 @@ public final class SerialGateHost implements AutoCloseable {
         if (request.message() instanceof AgentMessage.GateReached) {
           waiting.add(request);
         } else if (request.message() instanceof AgentMessage.EventCompleted completed) {
+          events.add(completed.event());
           commandRunning &= completed.event().kind() != EventKind.COMMAND;
         } else {
           answerQuery(connection, request);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * futures accept, and calls the one through which it is invoked. Only the JDK ever sees it.
  */
 @SuppressWarnings({"unchecked", "FunctionalInterfaceClash"})
-class Forked {
+public class Forked {
   /** The JDK's HTTP client composes with it a number of times that depends on timing. */
   private static final Class<?> IDENTITY_TYPE = Function.identity().getClass();
 
@@ -45,7 +45,7 @@ class Forked {
   }
 
   /** Returns {@code function} itself if there is nothing to fork. */
-  static Object wrapUnary(Object function, Object... sources) {
+  public static Object wrapUnary(Object function, Object... sources) {
     Task task = forkFor(function);
     return task == null ? function : new Unary(function, new Stage(task, sources));
   }

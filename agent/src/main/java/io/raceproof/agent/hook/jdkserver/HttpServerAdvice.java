@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.agent.http.CapturingInputStream;
 import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.HeaderCapture;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class HttpServerAdvice {
   private static final String CHAIN = "com.sun.net.httpserver.Filter$Chain";
   private static final String EXCHANGE = "sun.net.httpserver.ExchangeImpl";
-
-  /** The server itself discards this much of an unread request body. */
-  private static final int DRAINED_BYTES = 64 << 10;
 
   /** By response headers, the one object that an exchange shares with its implementation. */
   private static final WeakIdentityMap<Headers, ServerExchange> EXCHANGES = new WeakIdentityMap<>();
@@ -109,7 +107,8 @@ final class HttpServerAdvice {
   }
 
   private static void drainRequest(InputStream request, ServerExchange exchange) {
-    CapturingInputStream.captureRemainder(request, exchange.getRequestBody(), DRAINED_BYTES);
+    CapturingInputStream.captureRemainder(
+        request, exchange.getRequestBody(), BodyCapture.MAX_UNREAD_BYTES);
   }
 
   /** Finishes the exchange with its last byte, since a handler need not close a full response. */

@@ -1,0 +1,140 @@
+package io.raceproof.agent.hook.apachehttp4;
+
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.http.CapturingOutputStream;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Return;
+import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.Thrown;
+import io.raceproof.protocol.clock.CausalContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.Objects;
+import org.apache.http.Header;
+import org.apache.http.HttpEntity;
+import org.apache.http.HttpEntityEnclosingRequest;
+import org.apache.http.HttpHost;
+import org.apache.http.HttpMessage;
+import org.apache.http.HttpRequest;
+import org.apache.http.HttpResponse;
+import org.apache.http.entity.HttpEntityWrapper;
+import org.jspecify.annotations.Nullable;
+
+/** Records the calls of Apache HttpClient 4.3 to 4.5. The request is restored after each call. */
+final class ApacheHttp4Advice {
+  private static final String CLIENT = "org.apache.http.impl.client.InternalHttpClient";
+  private static final String MINIMAL_CLIENT = "org.apache.http.impl.client.MinimalHttpClient";
+
+  private ApacheHttp4Advice() {}
+
+  @Before(
+      type = {CLIENT, MINIMAL_CLIENT},
+      method = "doExecute")
+  static @Nullable ClientExchange startCall(
+      @Argument(0) @Nullable HttpHost host, @Argument(1) HttpRequest request) {
+    Call call = host == null ? null : Call.begin();
+    if (host == null || call == null) {
+      return null;
+    }
+    HttpEntity entity =
+        request instanceof HttpEntityEnclosingRequest enclosing ? enclosing.getEntity() : null;
+    HeaderCapture headers = captureHeaders(request);
+    if (entity != null
+        && entity.getContentType() != null
+        && !request.containsHeader("content-type")) {
+      headers.add("content-type", entity.getContentType().getValue());
+    }
+    if (entity != null && entity.getContentEncoding() != null) {
+      headers.add("content-encoding", entity.getContentEncoding().getValue());
+    }
+    URI url = URI.create(host.toURI() + "/").resolve(request.getRequestLine().getUri());
+    ClientExchange exchange =
+        new ClientExchange(
+            call, RequestHead.forCall(request.getRequestLine().getMethod(), url, headers));
+    request.setHeader(CausalContext.HEADER_NAME, call.formatContextHeader());
+    if (entity == null) {
+      exchange.getRequestBody().markEnd();
+    } else {
+      ((HttpEntityEnclosingRequest) request).setEntity(new RequestEntity(entity, exchange));
+    }
+    return exchange;
+  }
+
+  @After(
+      type = {CLIENT, MINIMAL_CLIENT},
+      method = "doExecute")
+  static void endCall(
+      @State @Nullable ClientExchange exchange,
+      @Argument(1) HttpRequest request,
+      @Return HttpResponse response,
+      @Thrown @Nullable Throwable failure) {
+    if (exchange == null) {
+      return;
+    }
+    request.removeHeaders(CausalContext.HEADER_NAME);
+    if (request instanceof HttpEntityEnclosingRequest enclosing
+        && enclosing.getEntity() instanceof RequestEntity entity) {
+      enclosing.setEntity(entity.getOriginal());
+    }
+    if (failure != null) {
+      exchange.fail(failure);
+    } else if (exchange.consumeResponse(
+            response.getStatusLine().getStatusCode(), captureHeaders(response))
+        && response.getEntity() != null) {
+      response.setEntity(new ResponseEntity(response.getEntity(), exchange));
+    }
+  }
+
+  private static HeaderCapture captureHeaders(HttpMessage message) {
+    HeaderCapture capture = new HeaderCapture();
+    for (Header header : message.getAllHeaders()) {
+      capture.add(header.getName(), Objects.requireNonNullElse(header.getValue(), ""));
+    }
+    return capture;
+  }
+
+  private static final class RequestEntity extends HttpEntityWrapper {
+    private final ClientExchange exchange;
+
+    RequestEntity(HttpEntity entity, ClientExchange exchange) {
+      super(entity);
+      this.exchange = exchange;
+    }
+
+    HttpEntity getOriginal() {
+      return wrappedEntity;
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      exchange.writeRequestBody(output, wrappedEntity::writeTo);
+    }
+  }
+
+  private static final class ResponseEntity extends HttpEntityWrapper {
+    private final ClientExchange exchange;
+
+    ResponseEntity(HttpEntity entity, ClientExchange exchange) {
+      super(entity);
+      this.exchange = exchange;
+    }
+
+    @Override
+    public InputStream getContent() throws IOException {
+      return exchange.captureResponseBody(super.getContent());
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      super.writeTo(new CapturingOutputStream(output, exchange.getResponseBody()));
+      exchange.finish();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.raceproof.agent.hook.apachehttp5;
+
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.http.CapturingOutputStream;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Return;
+import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.Thrown;
+import io.raceproof.protocol.clock.CausalContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Objects;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpMessage;
+import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
+import org.jspecify.annotations.Nullable;
+
+/** Records the calls of Apache HttpClient 5's classic API. The request is restored afterwards. */
+final class ApacheHttp5Advice {
+  private static final String CLIENT = "org.apache.hc.client5.http.impl.classic.InternalHttpClient";
+  private static final String MINIMAL_CLIENT =
+      "org.apache.hc.client5.http.impl.classic.MinimalHttpClient";
+
+  private ApacheHttp5Advice() {}
+
+  @Before(
+      type = {CLIENT, MINIMAL_CLIENT},
+      method = "doExecute")
+  static @Nullable ClientExchange startCall(
+      @Argument(0) @Nullable HttpHost host, @Argument(1) ClassicHttpRequest request)
+      throws URISyntaxException {
+    Call call = Call.begin();
+    if (call == null) {
+      return null;
+    }
+    HttpEntity entity = request.getEntity();
+    HeaderCapture headers = captureHeaders(request);
+    if (entity != null
+        && entity.getContentType() != null
+        && !request.containsHeader("content-type")) {
+      headers.add("content-type", entity.getContentType());
+    }
+    if (entity != null && entity.getContentEncoding() != null) {
+      headers.add("content-encoding", entity.getContentEncoding());
+    }
+    URI url =
+        host == null ? request.getUri() : URI.create(host.toURI() + "/").resolve(request.getUri());
+    ClientExchange exchange =
+        new ClientExchange(call, RequestHead.forCall(request.getMethod(), url, headers));
+    request.setHeader(CausalContext.HEADER_NAME, call.formatContextHeader());
+    if (entity == null) {
+      exchange.getRequestBody().markEnd();
+    } else {
+      request.setEntity(new RequestEntity(entity, exchange));
+    }
+    return exchange;
+  }
+
+  @After(
+      type = {CLIENT, MINIMAL_CLIENT},
+      method = "doExecute")
+  static void endCall(
+      @State @Nullable ClientExchange exchange,
+      @Argument(1) ClassicHttpRequest request,
+      @Return ClassicHttpResponse response,
+      @Thrown @Nullable Throwable failure) {
+    if (exchange == null) {
+      return;
+    }
+    request.removeHeaders(CausalContext.HEADER_NAME);
+    if (request.getEntity() instanceof RequestEntity entity) {
+      request.setEntity(entity.original);
+    }
+    if (failure != null) {
+      exchange.fail(failure);
+    } else if (exchange.consumeResponse(response.getCode(), captureHeaders(response))
+        && response.getEntity() != null) {
+      response.setEntity(new ResponseEntity(response.getEntity(), exchange));
+    }
+  }
+
+  private static HeaderCapture captureHeaders(HttpMessage message) {
+    HeaderCapture capture = new HeaderCapture();
+    for (Header header : message.getHeaders()) {
+      capture.add(header.getName(), Objects.requireNonNullElse(header.getValue(), ""));
+    }
+    return capture;
+  }
+
+  private static final class RequestEntity extends HttpEntityWrapper {
+    private final HttpEntity original;
+    private final ClientExchange exchange;
+
+    RequestEntity(HttpEntity original, ClientExchange exchange) {
+      super(original);
+      this.original = original;
+      this.exchange = exchange;
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      exchange.writeRequestBody(output, original::writeTo);
+    }
+  }
+
+  private static final class ResponseEntity extends HttpEntityWrapper {
+    private final ClientExchange exchange;
+
+    ResponseEntity(HttpEntity entity, ClientExchange exchange) {
+      super(entity);
+      this.exchange = exchange;
+    }
+
+    @Override
+    public InputStream getContent() throws IOException {
+      return exchange.captureResponseBody(super.getContent());
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+      super.writeTo(new CapturingOutputStream(output, exchange.getResponseBody()));
+      exchange.finish();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.raceproof.agent.hook.okhttp;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.protocol.clock.CausalContext;
+import java.io.IOException;
+import okhttp3.Headers;
+import okhttp3.Interceptor;
+import okhttp3.MediaType;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okhttp3.ResponseBody;
+import okio.BufferedSink;
+import okio.BufferedSource;
+import okio.Okio;
+import org.jspecify.annotations.Nullable;
+
+/** Records each call that passes through an OkHttp client. Thread-safe. */
+final class RecordingInterceptor implements Interceptor {
+  private final WeakIdentityMap<Object, Call> enqueuedCalls = new WeakIdentityMap<>();
+
+  void addEnqueuedCall(Object clientCall, Call call) {
+    enqueuedCalls.put(clientCall, call);
+  }
+
+  @Override
+  public Response intercept(Chain chain) throws IOException {
+    Request request = chain.request();
+    ClientExchange exchange = null;
+    try {
+      Call enqueued = enqueuedCalls.remove(chain.call());
+      Call call = enqueued == null ? Call.begin() : enqueued;
+      if (call != null) {
+        exchange = new ClientExchange(call, describeRequest(request));
+        request = traceRequest(request, call, exchange);
+      }
+    } catch (RuntimeException | LinkageError failure) {
+      AgentRuntime.getBackend()
+          .countUnwatched("okhttp", "hook failed: " + failure.getClass().getName());
+      exchange = null;
+    }
+    if (exchange == null) {
+      return chain.proceed(request);
+    }
+    try {
+      return captureResponse(chain.proceed(request), exchange);
+    } catch (IOException | RuntimeException failure) {
+      exchange.fail(failure);
+      throw failure;
+    }
+  }
+
+  private static RequestHead describeRequest(Request request) {
+    HeaderCapture headers = captureHeaders(request.headers());
+    RequestBody body = request.body();
+    if (body != null && body.contentType() != null && request.header("content-type") == null) {
+      headers.add("content-type", body.contentType().toString());
+    }
+    return RequestHead.forCall(request.method(), request.url().uri(), headers);
+  }
+
+  private static Request traceRequest(Request request, Call call, ClientExchange exchange) {
+    Request.Builder traced =
+        request.newBuilder().header(CausalContext.HEADER_NAME, call.formatContextHeader());
+    if (request.body() == null) {
+      exchange.getRequestBody().markEnd();
+    } else {
+      traced.method(request.method(), new CapturingBody(request.body(), exchange));
+    }
+    return traced.build();
+  }
+
+  private static Response captureResponse(Response response, ClientExchange exchange) {
+    ResponseBody body = response.body();
+    if (!exchange.consumeResponse(response.code(), captureHeaders(response.headers()))
+        || body == null
+        || response.code() < 200) {
+      return response;
+    }
+    BufferedSource source =
+        Okio.buffer(Okio.source(exchange.captureResponseBody(body.byteStream())));
+    return response
+        .newBuilder()
+        .body(ResponseBody.create(body.contentType(), body.contentLength(), source))
+        .build();
+  }
+
+  private static HeaderCapture captureHeaders(Headers headers) {
+    HeaderCapture capture = new HeaderCapture();
+    for (int index = 0; index < headers.size(); index++) {
+      capture.add(headers.name(index), headers.value(index));
+    }
+    return capture;
+  }
+
+  private static final class CapturingBody extends RequestBody {
+    private final RequestBody body;
+    private final ClientExchange exchange;
+
+    CapturingBody(RequestBody body, ClientExchange exchange) {
+      this.body = body;
+      this.exchange = exchange;
+    }
+
+    @Override
+    public @Nullable MediaType contentType() {
+      return body.contentType();
+    }
+
+    @Override
+    public long contentLength() throws IOException {
+      return body.contentLength();
+    }
+
+    @Override
+    public boolean isOneShot() {
+      return body.isOneShot();
+    }
+
+    @Override
+    public boolean isDuplex() {
+      return body.isDuplex();
+    }
+
+    @Override
+    public void writeTo(BufferedSink sink) throws IOException {
+      exchange.writeRequestBody(
+          sink.outputStream(),
+          output -> {
+            BufferedSink capturing = Okio.buffer(Okio.sink(output));
+            body.writeTo(capturing);
+            if (capturing.isOpen()) {
+              capturing.emit();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.raceproof.agent.hook.unsupported;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Before;
+
+/** Counts the operations of HTTP libraries that have no hook, so that they show as unwatched. */
+final class UnsupportedAdvice {
+  private UnsupportedAdvice() {}
+
+  @Before(type = "io.undertow.server.HttpServerExchange", method = "endExchange", optional = true)
+  static void countUndertowRequest() {
+    AgentRuntime.getBackend().countUnwatched("undertow", "request");
+  }
+
+  @Before(
+      type = "org.springframework.web.reactive.DispatcherHandler",
+      method = "handle",
+      optional = true)
+  static void countWebFluxRequest() {
+    AgentRuntime.getBackend().countUnwatched("spring-webflux", "request");
+  }
+
+  @After(
+      type = "reactor.netty.http.client.HttpClientOperations",
+      method = "<init>",
+      optional = true)
+  static void countReactorCall() {
+    AgentRuntime.getBackend().countUnwatched("reactor-netty", "call");
+  }
+
+  @Before(
+      type = "org.apache.hc.client5.http.impl.async.InternalAbstractHttpAsyncClient",
+      method = "doExecute",
+      optional = true)
+  static void countApacheAsyncCall() {
+    AgentRuntime.getBackend().countUnwatched("apache-httpclient-5", "asynchronous call");
+  }
+
+  @Before(
+      type = "org.eclipse.jetty.client.HttpClient",
+      method = "newRequest(Ljava/net/URI;)",
+      optional = true)
+  static void countJettyCall() {
+    AgentRuntime.getBackend().countUnwatched("jetty-client", "call");
+  }
+}

@@ -1,0 +1,119 @@
+package io.raceproof.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.example.jdk.HttpContractApp;
+import io.raceproof.agent.testing.HttpApp;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.event.EventKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The agent never keeps a service from working. */
+class AgentLifecycleIT {
+  @TempDir Path directory;
+
+  @Test
+  void killSwitchStopsAndResumesRecordingWithAGap() throws Exception {
+    Path killSwitch = directory.resolve("off");
+    try (HttpApp app = new HttpApp(startApp("-Draceproof.kill.switch=" + killSwitch))) {
+      app.waitForEvent(app.post("/mark", ""), EventKind.ENTRY, "/mark");
+
+      Files.createFile(killSwitch);
+      waitUntilRecording(app, false);
+      app.post("/orders/1", "");
+      Files.delete(killSwitch);
+      waitUntilRecording(app, true);
+      app.waitForEvent(app.post("/mark", ""), EventKind.ENTRY, "/mark");
+
+      assertThat(app.getJvm().getEvents())
+          .noneMatch(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/orders/1"));
+      assertThat(app.getJvm().getBatchHeaders())
+          .flatMap(BatchHeader::gaps)
+          .anyMatch(gap -> gap.cause() == Gap.Cause.DISABLED);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Draceproof.service=, RACEPROOF_SERVICE",
+    "-Draceproof.collectors=, RACEPROOF_COLLECTORS",
+    "-Draceproof.collectors=no-port, host:port"
+  })
+  void badOptionIsNamedAndTheServiceStillRuns(String option, String expectedMessage)
+      throws Exception {
+    try (InstrumentedJvm jvm = startApp(option)) {
+      assertThat(new HttpApp(jvm).post("/mark", "").response().body()).isEqualTo("marked");
+      assertThat(jvm.waitForLine("raceproof-agent: not recording")).contains(expectedMessage);
+    }
+  }
+
+  @Test
+  void secondCopyOfTheAgentDoesNothing() throws Exception {
+    Path copy =
+        Files.copy(
+            InstrumentedJvm.AGENT_TARGET.resolve("raceproof-agent.jar"),
+            directory.resolve("renamed.jar"));
+    try (HttpApp app = new HttpApp(startApp("-javaagent:" + copy))) {
+      app.waitForEvent(app.post("/mark", ""), EventKind.ENTRY, "/mark");
+
+      assertThat(app.getJvm().getEvents()).hasSize(1);
+    }
+  }
+
+  @Test
+  void hookThatDoesNotFitItsLibraryTurnsOffAndIsReported() throws Exception {
+    Path source =
+        Files.writeString(
+            directory.resolve("OkHttpClient.java"),
+            "package okhttp3; class OkHttpClient { public static void main(String[] arguments) {} }");
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", "-d", directory.toString(), source.toString()))
+        .isZero();
+
+    try (InstrumentedJvm jvm =
+        new InstrumentedJvm(List.of("-cp", directory.toString(), "okhttp3.OkHttpClient"))) {
+      jvm.waitForExit();
+
+      assertThat(jvm.getUnwatched())
+          .containsExactly(
+              new UnwatchedOperation(
+                  "okhttp",
+                  "unsupported version: okhttp3.OkHttpClient: no method interceptors",
+                  1));
+    }
+  }
+
+  private static InstrumentedJvm startApp(String option) throws IOException {
+    return new InstrumentedJvm(
+        List.of(
+            option, "-cp", System.getProperty("java.class.path"), HttpContractApp.class.getName()));
+  }
+
+  private static void waitUntilRecording(HttpApp app, boolean expected) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                app.post("/mark", "")
+                        .response()
+                        .headers()
+                        .firstValue(CausalContext.HEADER_NAME)
+                        .isPresent()
+                    == expected);
+  }
+}

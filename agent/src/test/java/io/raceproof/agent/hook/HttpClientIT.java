@@ -1,0 +1,157 @@
+package io.raceproof.agent.hook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.jdk.Client;
+import com.example.jdk.HttpContractApp;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.raceproof.agent.testing.HttpApp;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What every HTTP client hook must record, in both modes. */
+@ParameterizedClass
+@EnumSource(InstrumentedJvm.Mode.class)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpClientIT {
+  @Parameter InstrumentedJvm.Mode mode;
+
+  private HttpApp app;
+  private HttpServer dependency;
+
+  @BeforeParameterizedClassInvocation
+  void startServers(InstrumentedJvm.Mode selectedMode) throws IOException {
+    dependency = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    dependency.createContext(
+        "/status/",
+        exchange ->
+            echoBody(exchange, Integer.parseInt(exchange.getRequestURI().getPath().substring(8))));
+    dependency.createContext(
+        "/hang",
+        exchange -> {
+          if (selectedMode == InstrumentedJvm.Mode.REPLAY) {
+            echoBody(exchange, ReplayEnvironment.TIMEOUT_STATUS);
+          }
+        });
+    dependency.start();
+    app =
+        new HttpApp(
+            InstrumentedJvm.start(
+                selectedMode,
+                List.of(
+                    "-cp",
+                    System.getProperty("test.class.path.prefix", "")
+                        + System.getProperty("java.class.path"),
+                    HttpContractApp.class.getName())));
+  }
+
+  @AfterParameterizedClassInvocation(injectArguments = false)
+  void stopServers() throws IOException {
+    dependency.stop(0);
+    app.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsBothBodiesOfAnUninstrumentedCallee(Client client) throws Exception {
+    Map<Integer, HttpApp.Exchange> exchanges =
+        Map.of(
+            200,
+            sendCall(client, getDependencyUrl("/status/200?id=7")),
+            409,
+            sendCall(client, getDependencyUrl("/status/409?id=7")));
+
+    exchanges.forEach(
+        (status, exchange) -> {
+          Event call = app.waitForEvent(exchange, EventKind.CALL, "/status/" + status);
+          RecordedRequest request = RecordedRequest.decode(call.operation().request());
+          RecordedResponse response = RecordedResponse.decode(call.operation().response());
+          assertThat(exchange.response().body()).isEqualTo(status + " payload");
+          assertThat(request.method()).isEqualTo("POST");
+          assertThat("http://" + call.operation().target() + request.uri())
+              .isEqualTo(getDependencyUrl("/status/" + status + "?id=7"));
+          assertThat(request.body()).isEqualTo(HttpBody.of(Bytes.ofUtf8("payload")));
+          assertThat(response.status()).isEqualTo(status);
+          assertThat(response.body()).isEqualTo(request.body());
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void joinsAnInstrumentedCalleeAndLeavesItTheBodies(Client client) throws Exception {
+    HttpApp.Exchange exchange = sendCall(client, app.getUrl() + "/orders/5");
+    Event call = app.waitForEvent(exchange, EventKind.CALL, "/orders/5");
+    Event callee = app.waitForEvent(exchange, EventKind.ENTRY, "/orders/5");
+
+    assertThat(exchange.response().body()).isEqualTo("201 echo payload");
+    assertThat(callee.getPath()).isEqualTo(call.getPath().appendStep(0));
+    assertThat(exchange.followsEvent(callee)).isTrue();
+    assertThat(RecordedResponse.decode(call.operation().response()).body())
+        .isEqualTo(
+            mode == InstrumentedJvm.Mode.RECORD
+                ? HttpBody.AT_CALLEE
+                : HttpBody.of(Bytes.ofUtf8("echo payload")));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timedOutCallStaysUnjoined(Client client) throws Exception {
+    HttpApp.Exchange exchange = sendCall(client, getDependencyUrl("/hang"));
+    Event call = app.waitForEvent(exchange, EventKind.CALL, "/hang");
+
+    assertThat(exchange.response().body()).contains("TimeoutException");
+    assertThat(call.operation().completion()).isEqualTo(Completion.TIMED_OUT);
+    assertThat(exchange.getResponseLabel().unjoined())
+        .anyMatch(call.getPath().appendStep(0)::isInside);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusedConnectionFailsTheCall(Client client) throws Exception {
+    try (Socket boundButNotListening = new Socket()) {
+      boundButNotListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      HttpApp.Exchange exchange =
+          sendCall(client, "http://127.0.0.1:" + boundButNotListening.getLocalPort() + "/closed");
+
+      assertThat(app.waitForEvent(exchange, EventKind.CALL, "/closed").operation().completion())
+          .isEqualTo(Completion.FAILED);
+    }
+  }
+
+  private HttpApp.Exchange sendCall(Client client, String url) throws Exception {
+    return app.post("/call", "payload", "X-Client", client.name(), "X-Url", url);
+  }
+
+  private String getDependencyUrl(String uri) {
+    return "http://127.0.0.1:" + dependency.getAddress().getPort() + uri;
+  }
+
+  private static void echoBody(HttpExchange exchange, int status) throws IOException {
+    try (exchange) {
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.raceproof.agent.hook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.raceproof.agent.testing.HttpApp;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the server contract on Spring Boot's executable jars. The system property {@code
+ * test.spring.stacks} lists other stacks to test, as {@code VERSION:CONTAINER}.
+ */
+@ParameterizedClass
+@MethodSource("listStacks")
+class SpringBootIT extends HttpServerContract {
+  private static final String DEFAULT_STACKS = "2.2.13.RELEASE:jetty,4.2.0:tomcat";
+
+  @Parameter(0)
+  String stack;
+
+  @Parameter(1)
+  InstrumentedJvm.Mode agentMode;
+
+  private final Set<String> builtStacks = new HashSet<>();
+
+  static Stream<Arguments> listStacks() {
+    return Stream.of(System.getProperty("test.spring.stacks", DEFAULT_STACKS).split(",", -1))
+        .flatMap(
+            name ->
+                Stream.of(InstrumentedJvm.Mode.values()).map(value -> Arguments.of(name, value)));
+  }
+
+  @BeforeParameterizedClassInvocation
+  void startSpringApp(String selectedStack, InstrumentedJvm.Mode selectedMode) throws Exception {
+    Path directory =
+        InstrumentedJvm.AGENT_TARGET
+            .resolve("spring-boot")
+            .resolve(selectedStack.replace(':', '-'));
+    if (builtStacks.add(selectedStack)) {
+      buildApp(selectedStack.split(":", -1), directory);
+    }
+    startApp(
+        selectedMode,
+        List.of(
+            "-jar",
+            directory.resolve("app.jar").toString(),
+            "--server.address=127.0.0.1",
+            "--server.port=0",
+            "--spring.threads.virtual.enabled=true"));
+  }
+
+  @Test
+  void namesTheEndpointAfterItsRoute() throws Exception {
+    Event entry =
+        app.waitForEvent(
+            app.post("/orders/abc", "x", "Content-Type", "text/plain"),
+            EventKind.ENTRY,
+            "/orders/abc");
+
+    assertThat(entry.site().endpoint()).isEqualTo("POST /orders/{id}");
+  }
+
+  @Test
+  void sitesOmitProxiesAndFrameworks() throws Exception {
+    Event call = app.waitForEvent(app.post("/after-response", ""), EventKind.CALL, "/mark");
+
+    assertThat(call.site().frames())
+        .extracting(CodeFrame::methodName)
+        .containsExactly("mark", "markAfterResponse");
+  }
+
+  @Test
+  void asyncContextCarriesTheTask() throws Exception {
+    HttpApp.Exchange exchange = app.post("/async-servlet", "");
+
+    assertThat(exchange.followsEvent(app.waitForEvent(exchange, EventKind.ENTRY, "/mark")))
+        .isTrue();
+    assertThat(
+            app.waitForEvent(exchange, EventKind.ENTRY, "/async-servlet").operation().completion())
+        .isEqualTo(Completion.REPLIED);
+  }
+
+  @Test
+  void eachRunOfAScheduledMethodIsAJob() throws Exception {
+    assumeTrue(mode == InstrumentedJvm.Mode.RECORD, "the test's gate host never expires a timer");
+    app.post("/start-job", "");
+
+    assertThat(app.waitForEvents(2, event -> event.operation().protocol() == Protocol.JOB))
+        .extracting(event -> event.operation().target())
+        .containsOnly("com.example.spring.SpringContractApp.runJob");
+  }
+
+  private static void buildApp(String[] versionAndContainer, Path directory) throws Exception {
+    Process maven =
+        new ProcessBuilder(
+                "mvn",
+                "-B",
+                "-q",
+                "package",
+                "-Dmaven.test.skip",
+                "-Dboot.version=" + versionAndContainer[0],
+                "-Dcontainer=" + versionAndContainer[1],
+                "-Doutput.directory=" + directory)
+            .directory(InstrumentedJvm.AGENT_TARGET.resolveSibling("src/it/spring-boot").toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(maven.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(maven.waitFor()).as(output).isZero();
+  }
+}

@@ -1,0 +1,157 @@
+package io.raceproof.agent.redact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedactorTest {
+  private static final String CARD_NUMBER = "4111111111111111";
+
+  private final Redactor redactor =
+      new Redactor("key".getBytes(UTF_8), List.of("ssn", "home_address"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"number":"%s"}      | 4111111111111111
+      {"number":%s}        | 5555555555554444
+      x=%s&y=1             | 378282246310005
+      paid with %s 12/29   | 4111 1111 1111 1111
+      order 1234 %s        | 4111-1111-1111-1111
+      note=pay%%20%s       | 4111%201111%201111%201111
+      customer:%s:orders   | 2223003122003222
+      {"cardNumber":"%s"}  | 4222222222222
+      """)
+  void replacesACardNumberWithAnotherValidOne(String template, String cardNumber) {
+    String text = template.formatted(cardNumber);
+    String redacted = redactor.redactText(text);
+
+    assertThat(redacted).doesNotContain(cardNumber).contains(cardNumber.substring(0, 4));
+    assertThat(redacted.replaceAll("\\d", "0")).isEqualTo(text.replaceAll("\\d", "0"));
+    assertThat(redactor.redactText(redacted))
+        .as("the token passes the Luhn check")
+        .isNotEqualTo(redacted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "4111111111111112",
+        "order:4222222222222",
+        "0.4111111111111111",
+        "1799383488215000",
+        "41111111111111110000"
+      })
+  void keepsOtherNumbers(String text) {
+    assertThat(redactor.redactText(text)).isSameAs(text);
+  }
+
+  @Test
+  void aCardHasOneTokenPerKeyWhereverItOccurs() {
+    String token = redactor.redactText(CARD_NUMBER);
+
+    assertThat(redactor.redactText("4111 1111 1111 1111").replace(" ", "")).isEqualTo(token);
+    assertThat(redactor.redactText("{\"ssn\":\"" + CARD_NUMBER + "\"}")).contains(token);
+    assertThat(redactor.redactField("ssn", CARD_NUMBER.getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo(token);
+    assertThat(new Redactor("other".getBytes(UTF_8), List.of()).redactText(CARD_NUMBER))
+        .isNotEqualTo(token);
+  }
+
+  @Test
+  void redactedJsonStillParses() throws IOException {
+    String document =
+        """
+        {"SSN" : 123456789, "homeAddress": {"street": "Elm \\"Straße\\" \\u00e9", "floors": [12, 34]},
+         "password": null, "cvv": "737", "quantity": 3}
+        """;
+    String redacted = redactor.redactText(document);
+    JsonNode tree = Json.MAPPER.readTree(redacted);
+
+    assertThat(redacted).doesNotContain("123456789", "Elm", "Straße", "737");
+    assertThat(tree.get("SSN").isInt()).isTrue();
+    assertThat(tree.at("/homeAddress/floors")).hasSize(2);
+    assertThat(tree.get("password").isNull()).isTrue();
+    assertThat(tree.get("quantity").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aFieldHasOneTokenInEveryEncoding() {
+    String token = new String(redactor.redactField("password", "hunter2".getBytes(UTF_8)), UTF_8);
+
+    assertThat(token).isNotEqualTo("hunter2");
+    assertThat(redactor.redactText("/login?password=hunter2&user=ann"))
+        .isEqualTo("/login?password=" + token + "&user=ann");
+    assertThat(redactor.redactText("{\"password\":\"hunter2\"}")).contains(token);
+    assertThat(redactor.redactText("{\"body\":\"{\\\"password\\\":\\\"hunter2\\\"}\"}"))
+        .contains(token);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      authorization | Bearer secret           | Bearer [a-z]{6}
+      cookie        | id=secret; theme=secret | id=([a-z]{6}); theme=\\1
+      set-cookie    | id=secret; Path=/shop   | id=[a-z]{6}; Path=/shop
+      x-api-key     | secret                  | [a-z]{6}
+      """)
+  void credentialHeadersKeepTheirStructure(String name, String value, String expectedPattern) {
+    assertThat(redactor.redactHeader(name, value))
+        .matches(expectedPattern)
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void keepsIdempotencyKeys() {
+    assertThat(redactor.redactHeader("idempotency-token", "order-7")).isEqualTo("order-7");
+  }
+
+  @Property(tries = 5000)
+  void keepsTheLengthAndTheInputOfAnyText(@ForAll("generateFragments") String text) {
+    byte[] input = text.getBytes(UTF_8);
+
+    assertThat(redactor.redactValue(input)).hasSameSizeAs(input);
+    assertThat(input).asString(UTF_8).isEqualTo(text);
+  }
+
+  @Provide
+  Arbitrary<String> generateFragments() {
+    return Arbitraries.of(
+            "\"ssn\":",
+            "ssn=",
+            "\"",
+            "\\",
+            "\\u",
+            "%",
+            "%20",
+            "{",
+            "]",
+            " ",
+            "-",
+            ":",
+            "é",
+            "4111",
+            CARD_NUMBER)
+        .list()
+        .ofMaxSize(12)
+        .map(fragments -> String.join("", fragments));
+  }
+}
