@@ -4,6 +4,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.run.Run;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,7 @@ final class Comparison {
             cell ->
                 references.stream()
                     .noneMatch(reference -> reference.cells().agreesOn(cell, suspect.cells())))
+        .sorted(Comparator.comparing(cell -> ValueMask.containsPlaceholder(cell.path())))
         .toList();
   }
 

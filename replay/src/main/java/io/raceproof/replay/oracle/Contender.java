@@ -61,6 +61,7 @@ record Contender(
   boolean decidesDifferently() {
     // A discount that drops to zero is a decision, even where the same statement stores it.
     return !leading.equals(following)
+        || gains.stream().anyMatch(cell -> InsertedRows.continuesColumn(after, actor, cell))
         || gains.stream()
             .anyMatch(
                 cell ->

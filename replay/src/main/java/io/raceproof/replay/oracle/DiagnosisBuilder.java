@@ -154,11 +154,20 @@ final class DiagnosisBuilder {
                                 && read.repeats(informed)
                                 && countEarlierWrites(suspect, read, other)
                                     < countEarlierWrites(after, informed, other)
-                                && !read.getEvent()
-                                    .operation()
-                                    .response()
-                                    .equals(informed.getEvent().operation().response())))
+                                && sawDifferentValues(read, informed)))
         .reduce((earlier, later) -> later);
+  }
+
+  /**
+   * A read of a SQL snapshot belongs to an earlier statement, whose response says nothing of it.
+   */
+  private static boolean sawDifferentValues(StepAccess first, StepAccess second) {
+    return !first.access().before().equals(second.access().before())
+        || !first
+            .getEvent()
+            .operation()
+            .response()
+            .equals(second.getEvent().operation().response());
   }
 
   private static long countEarlierWrites(MaskedRun run, StepAccess read, int writer) {

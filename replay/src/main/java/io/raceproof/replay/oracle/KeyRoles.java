@@ -145,7 +145,7 @@ final class KeyRoles {
             .anyMatch(
                 each ->
                     each.access.isWrite()
-                        ? !isAddition(key, each) || isGuardedInsert(each)
+                        ? !isAddition(key, each) || isBusinessRow(each)
                         : isCheck(each));
   }
 
@@ -222,21 +222,12 @@ final class KeyRoles {
                                 && write.getType() != AccessType.APPEND)));
   }
 
-  /** Whether the write inserts a row that matches a predicate which its actor queried before. */
-  private static boolean isGuardedInsert(RunAccess write) {
-    return write.access.getEvent().operation().protocol() == Protocol.SQL
-        && write
-            .run
-            .streamAccesses(write.access.getActor())
-            .anyMatch(
-                read ->
-                    read.isPlainRead()
-                        && read.index() < write.access.index()
-                        && write.access.getEvent().accesses().stream()
-                            .anyMatch(
-                                access ->
-                                    access.type() == AccessType.APPEND
-                                        && access.resource().overlaps(read.getResource())));
+  private boolean isBusinessRow(RunAccess write) {
+    return InsertedRows.isInsert(write.access)
+        && InsertedRows.isBusinessRecord(
+            write.run,
+            write.access,
+            key -> hasUsage(new Resource("", key, ""), PatternUsage::read));
   }
 
   private Stream<RunAccess> streamAccesses(Resource key) {

@@ -33,6 +33,14 @@ final class Phrases {
   }
 
   static String describeCell(Cell cell) {
+    if (cell.counted() && cell.resource().key().endsWith("=<id>")) {
+      return "a new "
+          + InsertedRows.getTable(cell.resource())
+          + " row with "
+          + cell.resource().field()
+          + " "
+          + abbreviateText(cell.path().replaceAll("^\\[|]$", ""));
+    }
     return Stream.of(
             cell.resource().key(),
             cell.resource().field(),

@@ -25,10 +25,12 @@ import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.store.GeneratedKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -121,6 +123,9 @@ final class ProofBuilder {
           harm.marks().containsKey(index)
               || (step.event().kind() == EventKind.COMMAND
                   && (Events.isPublish(step.event())
+                      // A SQL write inside a transaction has no access until its commit.
+                      || (step.event().operation().protocol() == Protocol.SQL
+                          && step.event().accesses().isEmpty())
                       || steps.stream()
                           .anyMatch(
                               other ->
@@ -135,8 +140,7 @@ final class ProofBuilder {
                 StepText.describeOperation(step.event()),
                 StepText.describeResult(step.event()),
                 harm.marks().getOrDefault(index, ScheduleStep.Mark.NONE),
-                describeState(
-                    suspect.statesAfterSteps().get(index), harm.diagnosis().resources())));
+                describeState(suspect.statesAfterSteps().get(index), listStoredResources())));
       }
     }
     return schedule;
@@ -190,9 +194,25 @@ final class ProofBuilder {
                         .map(StoreState.Entry::key)
                         .filter(key -> !expected.findValue(key).equals(actual.findValue(key))))
             .map(Resource::key);
-    return Stream.concat(harm.diagnosis().resources().stream(), differing)
+    return Stream.concat(listStoredResources().stream(), differing.map(GeneratedKeys::maskText))
         .distinct()
         .limit(MAX_STATE_KEY_COUNT)
+        .toList();
+  }
+
+  /** Returns the affected keys that have a value at some point, which a SQL predicate never has. */
+  private List<String> listStoredResources() {
+    Set<String> storedKeys =
+        Stream.concat(
+                suspect.statesAfterSteps().stream(),
+                experiment.serialRuns().stream().map(Run::finalState))
+            .flatMap(state -> state.entries().stream())
+            .map(entry -> entry.key().key())
+            .collect(Collectors.toSet());
+    return harm.diagnosis().resources().stream()
+        .filter(storedKeys::contains)
+        .map(GeneratedKeys::maskText)
+        .distinct()
         .toList();
   }
 
@@ -229,9 +249,9 @@ final class ProofBuilder {
                 new Outcome.StoreValue(
                     key,
                     state.entries().stream()
-                        .filter(entry -> entry.key().key().equals(key))
-                        .findFirst()
+                        .filter(entry -> GeneratedKeys.maskText(entry.key().key()).equals(key))
                         .map(entry -> StepText.abbreviateText(entry.value().toDisplayText()))
+                        .reduce((first, second) -> first + " and " + second)
                         .orElse(null)))
         .toList();
   }

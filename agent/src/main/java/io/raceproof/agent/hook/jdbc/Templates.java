@@ -21,7 +21,7 @@ import java.util.concurrent.TimeoutException;
 final class Templates {
   private static final int MAX_CACHED_TEMPLATES = 1024;
   private static final int MAX_CACHED_SQL_LENGTH = 4096;
-  private static final long PARSE_TIMEOUT_MILLIS = 20;
+  private static final long PARSE_TIMEOUT_MILLIS = 200;
   private static final StatementModel UNPARSED =
       StatementModel.ofKind(StatementModel.Kind.UNPARSED);
   private static final StatementCache MODELS =

@@ -10,9 +10,11 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.sql.Condition;
 import io.raceproof.protocol.sql.SqlClassifier;
 import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.StatementModel.Assignment;
 import io.raceproof.protocol.sql.StatementModel.Kind;
 import io.raceproof.protocol.sql.TableScan;
+import io.raceproof.replay.store.GeneratedKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +42,10 @@ final class AccessResolver {
   private final Map<Table, Set<Set<String>>> lookupColumns = new HashMap<>();
 
   private final Map<Table, List<Row>> unattributedRows = new HashMap<>();
+
+  /** The rows that the run has inserted so far, and later deletes. */
+  private final Map<Table, List<Row>> transientRows = new HashMap<>();
+
   private final Set<Table> rewrittenTables = new HashSet<>();
 
   AccessResolver(
@@ -108,6 +114,14 @@ final class AccessResolver {
     if (!rowKeys.contains(predicateKey) || table.getRowKey().isEmpty()) {
       accesses.add(
           new Access(database.createResource(predicateKey, ""), AccessType.READ, value, value));
+      scan.scan().valueColumns().stream()
+          .filter(table::hasColumn)
+          .sorted()
+          .forEach(
+              column ->
+                  accesses.add(
+                      new Access(
+                          createCell(table, predicateKey, column), AccessType.READ, value, value)));
     }
     // The predicate stands for a row that the run only inserts, and is the better name for it.
     Set<String> coveredKeys =
@@ -138,6 +152,12 @@ final class AccessResolver {
       write.listInsertedRows().forEach(row -> addInsert(write, row, type, accesses));
     } else {
       listTargetKeys(write, type).forEach(key -> addRowWrite(write, key, type, accesses));
+      Row predicate = getPredicate(write.getTarget());
+      Table table = write.getTarget().table();
+      if (table.uniqueKeys().stream().noneMatch(predicate::hasValues)) {
+        // The statement also changes whichever matching rows another request inserts first.
+        addRowWrite(write, table.formatPredicateKey(predicate), type, accesses);
+      }
     }
   }
 
@@ -146,8 +166,9 @@ final class AccessResolver {
     Table table = target.table();
     TableChange change = getChange(table);
     List<String> changedKeys =
-        change
-            .streamChangedVersions()
+        Stream.concat(
+                change.streamChangedVersions(),
+                transientRows.getOrDefault(table, List.of()).stream())
             .filter(target::identifies)
             .map(table::formatRowKey)
             .distinct()
@@ -199,11 +220,20 @@ final class AccessResolver {
                     type == AccessType.FAILED_CLAIM
                         ? Optional.empty()
                         : candidates.stream()
+                            .filter(row -> !row.contradicts(supplied.selectIdentifiers()))
                             .max(Comparator.comparingLong(row -> countEqualCells(row, supplied))));
     if (type != AccessType.FAILED_CLAIM) {
       stored.ifPresent(candidates::remove);
     }
-    Row row = stored.orElse(supplied);
+    Row row =
+        stored.orElseGet(
+            () ->
+                type == AccessType.FAILED_CLAIM
+                    ? supplied
+                    : supplied.withDefaults(createDeletedKey(table)));
+    if (stored.isEmpty() && type != AccessType.FAILED_CLAIM) {
+      transientRows.computeIfAbsent(table, unused -> new ArrayList<>()).add(row);
+    }
     if (row.hasValues(table.getRowKey())) {
       addRowWrite(insert, table.formatRowKey(row), type, accesses);
       if (insert.getModel().kind() == Kind.UPSERT
@@ -223,6 +253,15 @@ final class AccessResolver {
                 type == AccessType.FAILED_CLAIM ? type : AccessType.APPEND));
       }
     }
+  }
+
+  /** Stands for the generated key of a row that the run inserted and deleted. */
+  private static Row createDeletedKey(Table table) {
+    return new Row(
+        table.getRowKey().stream()
+            .collect(
+                Collectors.toMap(
+                    column -> column, column -> SqlValue.ofNumber(GeneratedKeys.roundUp(0)))));
   }
 
   private static Row getPredicate(BoundScan scan) {

@@ -150,12 +150,22 @@ final class AggregateRows {
     return new Row(cells);
   }
 
+  /** Prefers a row that the replayed requests change, if nothing shows that it is no member. */
   private RowHistory addMember() {
     BoundScan scan = query.scans().get(scanIndex);
+    Row cells = groupCells.get(scanIndex).withDefaults(scan.getEqualities());
+    Row placeholders = cells.withDefaults(Placeholders.satisfyFilter(scan, query));
     RowHistory member =
-        state.addRow(
-            scan.table(), groupCells.get(scanIndex).withDefaults(scan.getEqualities()), query);
-    member.addPlaceholders(Placeholders.satisfyFilter(scan, query));
+        state.listSeedRows(scan.table()).stream()
+            .filter(
+                row ->
+                    row.isAssigned(scan.scan()::readsColumn)
+                        && !scan.matches(getCells(row))
+                        && scan.matches(
+                            row.applyWrites(row.getSeedRow().withDefaults(placeholders), query)))
+            .findFirst()
+            .orElseGet(() -> state.addRow(scan.table(), cells, query));
+    member.addPlaceholders(placeholders);
     Map<Integer, RowHistory> joined = new HashMap<>(Map.of(scanIndex, member));
     IntStream.range(0, groupCells.size())
         .filter(index -> index != scanIndex && isInner(index))

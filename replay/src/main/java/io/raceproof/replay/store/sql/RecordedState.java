@@ -1,6 +1,5 @@
 package io.raceproof.replay.store.sql;
 
-import io.raceproof.protocol.sql.SqlKeys;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.StatementModel;
 import io.raceproof.protocol.sql.TableScan;
@@ -175,11 +174,9 @@ final class RecordedState {
   }
 
   private static boolean maySelect(BoundScan scan, Row known, Row observed) {
-    Row identifiers =
-        observed.selectColumns(
-            observed.cells().keySet().stream().filter(SqlKeys::isIdentifier).toList());
+
     return scan.identifies(known)
         && !scan.table().isDifferentRow(known, observed)
-        && !known.contradicts(identifiers);
+        && !known.contradicts(observed.selectIdentifiers());
   }
 }

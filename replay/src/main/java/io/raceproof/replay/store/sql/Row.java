@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.sql;
 
+import io.raceproof.protocol.sql.SqlKeys;
 import io.raceproof.protocol.sql.SqlValue;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,6 +43,10 @@ record Row(Map<String, SqlValue> cells) {
     Map<String, SqlValue> selected = new HashMap<>(cells);
     selected.keySet().retainAll(columns);
     return new Row(selected);
+  }
+
+  Row selectIdentifiers() {
+    return selectColumns(cells.keySet().stream().filter(SqlKeys::isIdentifier).toList());
   }
 
   /** Returns this row with its unknown cells taken from {@code defaults}. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,13 @@ final class RowHistory {
                                             .operand()
                                             .getValue(write.execution().statement()),
                                     (first, last) -> last)))));
+  }
+
+  boolean isAssigned(Predicate<String> isColumn) {
+    return writes.stream()
+        .flatMap(write -> write.getModel().assignments().stream())
+        .map(Assignment::column)
+        .anyMatch(isColumn);
   }
 
   Visibility getExistence(BoundStatement reader) {

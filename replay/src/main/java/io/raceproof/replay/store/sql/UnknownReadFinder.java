@@ -156,7 +156,13 @@ final class UnknownReadFinder {
                     "the recording does not show column " + column + " of " + key,
                     describeRemedy(statement, "a dump with the rows of " + scan.table().name())));
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
-        && streamWrites(scan.table()).anyMatch(write -> storesServiceTime(write, scan))) {
+        && streamWrites(scan.table())
+            // A query over a time window misses an inserted row in every order alike, but a lease
+            // that looks expired is taken.
+            .filter(
+                write ->
+                    statement.getModel().kind().isWrite() || write.getModel().kind() != Kind.INSERT)
+            .anyMatch(write -> storesServiceTime(write, scan))) {
       addRead(
           statement,
           key,
