@@ -81,7 +81,7 @@ build_modules() {
     flock 9
     local module stale_modules=()
     for module in "$@"; do
-      if [ ! -f "$module/target/.built" ] || [ -n "$(find . \( -name target -o -name '.?*' \) -prune -o \
+      if [ ! -f "$module/target/.built" ] || [ -n "$(find . \( -name target -o -name examples -o -name '.?*' \) -prune -o \
         \( -name pom.xml -o -path '*/src/main/*' \) -newer "$module/target/.built" -print -quit)" ]; then
         stale_modules+=("$module")
       fi

@@ -48,7 +48,7 @@ public final class KeyPattern {
   private static void appendSegment(String key, int start, int end, StringBuilder pattern) {
     if (isEmailAddress(key, start, end)) {
       pattern.append(PLACEHOLDER);
-    } else if (containsId(key, start, end)) {
+    } else if (containsId(key, start, end) && !isApiVersion(key, start, end)) {
       int idStart = skipLeadingWords(key, start, end);
       pattern
           .append(key, start, idStart)
@@ -57,6 +57,10 @@ public final class KeyPattern {
     } else {
       pattern.append(key, start, end);
     }
+  }
+
+  private static boolean isApiVersion(String key, int start, int end) {
+    return end - start == 2 && key.startsWith("/v", start - 1) && key.startsWith("/", end);
   }
 
   private static boolean isEmailAddress(String key, int start, int end) {

@@ -1,9 +1,12 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.KeyPattern;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What one actor did in one run, without the data that it handled.
@@ -34,15 +37,20 @@ record Behavior(Set<String> responseClasses, Set<Action> actions, Set<String> am
     return new Behavior(run.classifyResponses(actor), actions, amounts);
   }
 
+  Set<List<CodeFrame>> collectCode() {
+    return actions.stream().map(Action::frames).collect(Collectors.toSet());
+  }
+
   /** A code site and the pattern of the key or address that it changes. */
-  record Action(long siteId, String targetPattern) {
+  record Action(List<CodeFrame> frames, String targetPattern) {
     static Action of(StepAccess access) {
-      return new Action(access.getSite().id(), KeyPattern.inferPattern(access.getResource().key()));
+      return new Action(
+          access.getSite().frames(), KeyPattern.inferPattern(access.getResource().key()));
     }
 
     static Action of(OutsideCall call) {
       return new Action(
-          call.step().event().site().id(), KeyPattern.inferPattern(call.getAddress()));
+          call.step().event().site().frames(), KeyPattern.inferPattern(call.getAddress()));
     }
   }
 }

@@ -65,7 +65,7 @@ final class Transition {
     }
     // The same code run twice competes only if it stores whom it ran for, as a seat stores its
     // holder.
-    return first.leading().actions().equals(second.leading().actions())
+    return first.leading().collectCode().equals(second.leading().collectCode())
         ? gains.stream().anyMatch(this::identifiesRequest)
         : convergentCells.isEmpty();
   }

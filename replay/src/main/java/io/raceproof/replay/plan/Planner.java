@@ -4,8 +4,10 @@ import io.raceproof.analysis.trace.TraceOrder;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.run.RunStep;
@@ -127,9 +129,16 @@ public final class Planner {
     liveSet.addRequired(List.of(first, second));
     boolean ordered =
         actors.roots().size() == 2 && isIssuedBefore(actors.roots().get(0), actors.roots().get(1));
+    Resource contested =
+        first.accesses().stream()
+            .map(Access::resource)
+            .min(Comparator.comparing(resource -> resource.hashKey() != witness.keyHash()))
+            .orElseThrow()
+            .withoutField();
     return new ReplayPlan(
         recording,
         declarations,
+        contested,
         actors,
         eventsByActor,
         liveSet,

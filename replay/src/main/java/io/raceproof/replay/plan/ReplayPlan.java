@@ -1,7 +1,12 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.replay.run.Experiment;
 import java.util.List;
 import java.util.Optional;
@@ -10,16 +15,54 @@ import java.util.stream.IntStream;
 /**
  * What a replay runs.
  *
+ * @param contested the witness's key
  * @param eventsByActor each actor's recorded events, and last those that belong to no actor
  * @param issueOrder as in {@link Experiment#issueOrder()}
  */
 public record ReplayPlan(
     Recording recording,
     Declarations declarations,
+    Resource contested,
     ActorSet actors,
     List<List<Event>> eventsByActor,
     LiveSet liveSet,
     List<Integer> issueOrder) {
+  /**
+   * Whether {@code key} is the contested key, apart from ids that a run allocates anew. A SQL row
+   * has several keys, so any of its table's counts.
+   */
+  public boolean isContested(String key) {
+    return isSql()
+        ? key.split(":", 2)[0].equals(contested.key().split(":", 2)[0])
+        : KeyPattern.inferPattern(key).equals(KeyPattern.inferPattern(contested.key()));
+  }
+
+  /** Whether some actor first reads the contested key and later writes it. */
+  public boolean isCheckThenAct() {
+    return eventsByActor.stream()
+        .map(
+            events ->
+                events.stream()
+                    .flatMap(event -> event.accesses().stream())
+                    .filter(access -> access.resource().overlaps(contested))
+                    .map(Access::type)
+                    .toList())
+        .anyMatch(
+            types ->
+                types.indexOf(AccessType.READ) == 0
+                    && types.stream().anyMatch(AccessType::isWrite));
+  }
+
+  private boolean isSql() {
+    return recording
+        .streamEvents()
+        .anyMatch(
+            event ->
+                event.operation().protocol() == Protocol.SQL
+                    && event.accesses().stream()
+                        .anyMatch(access -> access.resource().overlaps(contested)));
+  }
+
   public List<Integer> listActors() {
     return IntStream.range(0, actors.size()).boxed().toList();
   }

@@ -1,14 +1,11 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.oracle.Judgment;
-import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.Experiment;
@@ -21,7 +18,6 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
-import io.raceproof.replay.schedule.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,8 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan's references and suspect schedules, and has the oracle judge them. Not thread-safe.
  */
 final class Exploration {
-  private static final int REPRODUCTION_COUNT = 3;
 
   private final RunContext context;
   private final ReplayPlan plan;
+  private final Runner runner;
   private final HarmOracle oracle;
   private final Options options;
   private final StoreState seedState;
@@ -53,11 +47,14 @@ final class Exploration {
     this.oracle = oracle;
     this.options = options;
     plan = context.plan();
+    runner = new Runner(context, options.freshProcesses);
     context.seed().resetStores();
     seedState = context.stores().snapshotState();
   }
 
-  /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
+  /**
+   * Throws {@link Runner.StateLeakException} if warm processes turn out to remember earlier runs.
+   */
   Verdict explore() throws IOException {
     for (int actor : plan.listActors()) {
       runReference(List.of(actor));
@@ -124,94 +121,70 @@ final class Exploration {
   }
 
   private Optional<Proof> trySchedule(Schedule schedule) throws IOException {
-    RunResult suspect = execute(schedule);
+    RunResult suspect = runner.execute(schedule);
     Judgment judgment = judge(suspect);
     if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
       addDoubt(suspect.doubt());
-      return Optional.empty();
-    }
-    if (judgment instanceof Judgment.Undecided) {
+    } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
+      if (options.recordedBuild) {
+        addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
+      }
+    } else if (judgment instanceof Judgment.Harmful harmful
+        && !belongsToAnotherSignature(harmful)) {
+      return Optional.of(reproduceHarm(schedule, harmful.diagnosis()));
     }
-    if (judgment instanceof Judgment.Undecided undecided && options.recordedBuild) {
-      addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
-    }
-    if (!(judgment instanceof Judgment.Harmful harmful)) {
-      return Optional.empty();
-    }
+    return Optional.empty();
+  }
+
+  /**
+   * Confirming a check on one key by a harm to another would hide a second bug in the same handler.
+   */
+  private boolean belongsToAnotherSignature(Judgment.Harmful harmful) {
+    return harmful.diagnosis().resources().stream().noneMatch(plan::isContested)
+        && plan.isCheckThenAct();
+  }
+
+  private Proof reproduceHarm(Schedule schedule, Diagnosis diagnosis) throws IOException {
     for (List<Integer> order : references.keySet()) {
       if (order.size() == plan.actors().size()) {
         checkRepeatable(order);
       }
     }
     if (options.recordedBuild) {
-      checkFidelity();
+      runner.checkFidelity();
     }
-    for (int count = 2; ; count++) {
-      // A bundle reruns on cold processes, so one reproduction does too.
-      if (count == REPRODUCTION_COUNT && options.recordedBuild && !options.freshProcesses) {
-        context.testbed().restartProcesses();
-      }
-      RunResult repeated = execute(schedule, count == REPRODUCTION_COUNT);
-      if (repeated.doubt() != null
-          || !(judge(repeated) instanceof Judgment.Harmful again)
-          || again.diagnosis().harm() != harmful.diagnosis().harm()) {
-        if (!options.freshProcesses) {
-          throw new StateLeakException();
-        }
-        throw new SandboxException(
-            "The harm did not reproduce "
-                + REPRODUCTION_COUNT
-                + " times: "
-                + harmful.diagnosis().summary(),
-            "none: the services depend on an input that is not recorded");
-      }
-      if (count == REPRODUCTION_COUNT) {
-        return Optional.of(
-            new ProofBuilder(context, createExperiment(repeated), again, repeated).build());
-      }
-    }
+    requireHarm(runner.execute(schedule), diagnosis);
+    // A bundle reruns on cold processes, so one reproduction of the first proof does too.
+    RunResult third = runner.executeForReport(schedule, options.recordedBuild);
+    return new ProofBuilder(context, createExperiment(third), requireHarm(third, diagnosis), third)
+        .build();
   }
 
-  /**
-   * Checks that the services, given the values that they read in production, make the writes that
-   * they made there.
-   */
-  private void checkFidelity() throws IOException {
-    List<List<Integer>> orders =
-        plan.actors() instanceof ActorSet.Branches
-            ? List.of(plan.listActors())
-            : plan.listActors().stream().map(List::of).toList();
-    for (List<Integer> order : orders) {
-      Set<String> performed =
-          execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), order)).operations().stream()
-              .map(RunStep::stepKey)
-              .collect(Collectors.toSet());
-      Set<Long> rootTraceIds =
-          plan.actors().roots().stream()
-              .map(root -> root.position().traceId())
-              .collect(Collectors.toSet());
-      for (Event write :
-          order.stream()
-              .flatMap(actor -> plan.eventsByActor().get(actor).stream())
-              .filter(
-                  event ->
-                      event.kind() == EventKind.COMMAND
-                          && Events.isWrite(event)
-                          && rootTraceIds.contains(event.position().traceId()))
-              .toList()) {
-        String stepKey = context.counterparts().getStepKey(write);
-        if (stepKey.endsWith("#0") && !performed.contains(stepKey)) {
-          throw new SandboxException(
-              "In the sandbox, "
-                  + write.origin().service()
-                  + " does not repeat its recorded "
-                  + StepText.describeOperation(write),
-              "give services."
-                  + write.origin().service()
-                  + " the settings that it has in production");
-        }
-      }
+  private Judgment.Harmful requireHarm(RunResult repeated, Diagnosis expected) {
+    if (repeated.doubt() == null
+        && judge(repeated) instanceof Judgment.Harmful harmful
+        && harmful.diagnosis().harm() == expected.harm()) {
+      return harmful;
+    }
+    throw runner.explainDivergence(
+        "The harm did not reproduce three times: " + expected.summary(),
+        "none: the services depend on an input that is not recorded");
+  }
+
+  /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
+  private void checkConflictReached() {
+    // Another build may keep the contested state under other keys.
+    boolean reached =
+        references.values().stream()
+            .flatMap(solo -> solo.run().steps().stream())
+            .flatMap(step -> step.event().accesses().stream())
+            .anyMatch(
+                access -> !options.recordedBuild || plan.isContested(access.resource().key()));
+    if (!reached && firstDoubt == null) {
+      throw runner.explainDivergence(
+          "In the sandbox, neither request reaches " + plan.contested().key(),
+          "give the services in the catalog the settings and credentials that they need");
     }
   }
 
@@ -232,49 +205,18 @@ final class Exploration {
     }
   }
 
-  /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
-  private void checkConflictReached() {
-    List<Event> contested =
-        plan.eventsByActor().get(0).stream()
-            .filter(
-                event ->
-                    plan.eventsByActor().get(1).stream()
-                        .anyMatch(other -> Events.conflict(event, other)))
-            .toList();
-    // Another build may keep the contested state under other keys.
-    boolean reached =
-        references.values().stream()
-            .flatMap(solo -> solo.operations().stream())
-            .flatMap(step -> step.event().accesses().stream())
-            .anyMatch(
-                access ->
-                    !options.recordedBuild
-                        || contested.stream()
-                            .flatMap(event -> event.accesses().stream())
-                            .anyMatch(
-                                recorded ->
-                                    KeyPattern.inferPattern(recorded.resource().key())
-                                        .equals(KeyPattern.inferPattern(access.resource().key()))));
-    if (!reached && firstDoubt == null) {
-      if (!options.freshProcesses) {
-        throw new StateLeakException();
-      }
-      throw new SandboxException(
-          "In the sandbox, neither request reaches the contested state",
-          "give the services in the catalog the settings and credentials that they need");
-    }
-  }
-
   private void checkRepeatable(List<Integer> order) throws IOException {
     if (!options.freshProcesses
         && !oracle.haveEqualOutcomes(
-            seedState, getReference(order).run(), execute(Schedule.ofReference(order)).run())) {
-      throw new StateLeakException();
+            seedState,
+            getReference(order).run(),
+            runner.execute(Schedule.ofReference(order)).run())) {
+      throw new Runner.StateLeakException();
     }
   }
 
   private void runReference(List<Integer> order) throws IOException {
-    RunResult result = execute(Schedule.ofReference(order));
+    RunResult result = runner.execute(Schedule.ofReference(order));
     references.put(order, result);
     if (result.doubt() != null) {
       addDoubt(result.doubt());
@@ -283,19 +225,6 @@ final class Exploration {
 
   private RunResult getReference(List<Integer> order) {
     return Objects.requireNonNull(references.get(order));
-  }
-
-  private RunResult execute(Schedule schedule) throws IOException {
-    return execute(schedule, false);
-  }
-
-  private RunResult execute(Schedule schedule, boolean captureStates) throws IOException {
-    if (options.freshProcesses) {
-      context.testbed().restartProcesses();
-    }
-    RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
-    StepText.logRun(schedule, result);
-    return result;
   }
 
   private Judgment judge(RunResult suspect) {
@@ -327,9 +256,4 @@ final class Exploration {
    * @param freshProcesses whether every run gets processes that have served nothing
    */
   record Options(List<PatternUsage> patternUsages, boolean recordedBuild, boolean freshProcesses) {}
-
-  /** Two equal runs on the same processes ended differently. */
-  static final class StateLeakException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-  }
 }

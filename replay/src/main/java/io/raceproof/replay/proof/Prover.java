@@ -107,7 +107,7 @@ public final class Prover {
       return new Exploration(context, oracle, options).explore();
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
-    } catch (Exploration.StateLeakException e) {
+    } catch (Runner.StateLeakException e) {
       return explorePlan(
           plan, new Exploration.Options(options.patternUsages(), options.recordedBuild(), true));
     } catch (SandboxException e) {

@@ -1,0 +1,97 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.replay.plan.ActorSet;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.Scheduler;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Performs the runs of one plan, and checks that they can be trusted. Not thread-safe. */
+final class Runner {
+  private final RunContext context;
+  private final ReplayPlan plan;
+  private final boolean freshProcesses;
+
+  /** With {@code freshProcesses}, every run gets processes that have served nothing. */
+  Runner(RunContext context, boolean freshProcesses) {
+    this.context = context;
+    this.freshProcesses = freshProcesses;
+    plan = context.plan();
+  }
+
+  RunResult execute(Schedule schedule) throws IOException {
+    return execute(schedule, freshProcesses, false);
+  }
+
+  private RunResult execute(Schedule schedule, boolean restart, boolean captureStates)
+      throws IOException {
+    if (restart) {
+      context.testbed().restartProcesses();
+    }
+    RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
+    StepText.logRun(schedule, result);
+    return result;
+  }
+
+  /** Performs the run that a report shows, on fresh processes if {@code cold}. */
+  RunResult executeForReport(Schedule schedule, boolean cold) throws IOException {
+    return execute(schedule, cold || freshProcesses, true);
+  }
+
+  /** Returns the exception for a result that state left in warm processes could explain. */
+  RuntimeException explainDivergence(String reason, String remedy) {
+    return freshProcesses ? new SandboxException(reason, remedy) : new StateLeakException();
+  }
+
+  /**
+   * Checks that the services, given the values that they read in production, make the writes that
+   * they made there.
+   */
+  void checkFidelity() throws IOException {
+    Set<Long> rootTraceIds =
+        plan.actors().roots().stream()
+            .map(root -> root.position().traceId())
+            .collect(Collectors.toSet());
+    for (List<Integer> order :
+        plan.actors() instanceof ActorSet.Branches
+            ? List.of(plan.listActors())
+            : plan.listActors().stream().map(List::of).toList()) {
+      Set<String> performed =
+          execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), order)).operations().stream()
+              .map(RunStep::stepKey)
+              .collect(Collectors.toSet());
+      for (Event event :
+          order.stream().flatMap(actor -> plan.eventsByActor().get(actor).stream()).toList()) {
+        String stepKey = context.counterparts().getStepKey(event);
+        boolean firstWrite =
+            event.kind() == EventKind.COMMAND && Events.isWrite(event) && stepKey.endsWith("#0");
+        if (firstWrite
+            && rootTraceIds.contains(event.position().traceId())
+            && !performed.contains(stepKey)) {
+          String service = event.origin().service();
+          throw explainDivergence(
+              "In the sandbox, "
+                  + service
+                  + " does not repeat its recorded "
+                  + StepText.describeOperation(event),
+              "give services." + service + " the settings that it has in production");
+        }
+      }
+    }
+  }
+
+  /** Warm processes may remember earlier runs, so the plan must start again on fresh ones. */
+  static final class StateLeakException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+}
