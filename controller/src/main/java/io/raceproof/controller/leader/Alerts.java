@@ -9,6 +9,7 @@ import java.util.List;
 /** Names the conditions that distinguish "no races" from "not watching". */
 final class Alerts {
   private static final int MAX_NAMED_EMITTERS = 10;
+  private static final long MAX_LAG_MILLIS = 5000;
   private static final long MAX_QUEUE_DELAY_SECONDS = 240;
 
   private Alerts() {}
@@ -31,6 +32,11 @@ final class Alerts {
                 + node.ingestion().refusalReason()
                 + ".");
       }
+      if (node.ingestion() != null && node.ingestion().lagMillis() > MAX_LAG_MILLIS) {
+        alerts.add(
+            "Analysis on %s is %d s behind, so the event counts are not current."
+                .formatted(node.id(), node.ingestion().lagMillis() / 1000));
+      }
       if ("none".equals(node.isolation())) {
         alerts.add(
             "Node "
@@ -48,7 +54,7 @@ final class Alerts {
         .forEach(
             emitter ->
                 alerts.add(
-                    "Emitter %s of %s on %s is silent, so windows on its keys are incomplete."
+                    "Emitter %s of %s on %s is silent, so its counts are not current and windows on its keys are incomplete."
                         .formatted(emitter.id(), emitter.service(), emitter.instanceId())));
     if (silent.size() > MAX_NAMED_EMITTERS) {
       alerts.add((silent.size() - MAX_NAMED_EMITTERS) + " more emitters are silent.");

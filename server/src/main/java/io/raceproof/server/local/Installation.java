@@ -40,8 +40,13 @@ public record Installation(Path root, Path stateDirectory) {
         List.of(
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));
     command.addAll(jvmOptions);
+    String userOptions = System.getenv().getOrDefault("RACEPROOF_JAVA_OPTS", "");
+    if (userOptions.matches(".*\\+Use\\w+GC\\b.*")) {
+      // The JVM refuses two garbage collectors.
+      command.remove("-XX:+UseSerialGC");
+    }
     Pattern.compile("\\s+")
-        .splitAsStream(System.getenv().getOrDefault("RACEPROOF_JAVA_OPTS", ""))
+        .splitAsStream(userOptions)
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
     command.addAll(List.of("-Draceproof.root=" + root, "-Draceproof.home=" + stateDirectory));

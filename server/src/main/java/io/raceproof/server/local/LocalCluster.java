@@ -88,8 +88,19 @@ public final class LocalCluster {
    * Stops every node and its child processes, and returns the number of nodes that were running.
    */
   public int stopNodes() throws IOException {
-    Collection<ProcessHandle> processes = findProcesses().values();
-    stopProcesses(processes);
+    Map<String, ProcessHandle> processes = findProcesses();
+    stopProcesses(processes.values());
+    // A sandbox that started during the shutdown exits by itself once it reads the end of its
+    // input.
+    for (String nodeId : processes.keySet()) {
+      String sandboxDirectory = directory.resolve(nodeId).resolve("sandbox").toString();
+      Polling.waitUntil(
+          STOP_TIMEOUT,
+          () ->
+              ProcessHandle.allProcesses()
+                  .flatMap(process -> readCommandLine(process).stream())
+                  .noneMatch(argument -> argument.contains(sandboxDirectory)));
+    }
     return processes.size();
   }
 
