@@ -64,5 +64,16 @@ bound. Steps are cumulative, and differences under about 5 points are noise.
 | Commits limited to about 200 ms, queue of 0.8 s instead of 0.6, shorter sampling lease | 87% |
 
 With disks of 128 KiB/s the minimum queue alone takes 4 s. There, one of four emitters had not reported its sampled events
-after a minute, and a backlog remained 22 s after the load ended. That is not fixed. At ten times capacity these emitters'
-1 MiB queues overflow within a second of each resumption, so no window was complete.
+after a minute, and a backlog remained 22 s after the load ended. That is not fixed.
+
+That 87% was the wrong goal. A second test asked for complete candidates between pauses, and there were none even at twice
+the capacity: one starved emitter, still full when recording resumed, made every window incomplete. The test's emitters had
+also had 3 MiB buffers. With the default 32 MiB:
+
+| Change | Share at 10x | Complete seconds per slice at 2x |
+|---|---|---|
+| As above | 84% | 0 |
+| Under contention half of the queue is for emitters with nothing in it; the pause lasts while any batch that is not yet late is old; a full emitter seals with gaps instead of going silent | 78% | 5-6 |
+| An overloaded collector sheds the connections above the mean | 82% | 6 |
+
+At ten times capacity only a slice's first second can arrive before its deadline, and this history had no complete candidate.

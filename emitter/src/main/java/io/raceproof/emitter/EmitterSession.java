@@ -201,10 +201,15 @@ public final class EmitterSession {
 
   private void sealIfDue(long now) {
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;
-    // The outbox, the queue and the batches made from one full queue each get a third of the bound.
+
     if (clockSynchronized
         && !lastSealIssued
-        && (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() / 3))) {
+        && (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() * 2 / 3))) {
+      // The outbox, the queue and the batches made from one full queue each get a third of the
+      // bound.
+      if (outbox.getStoredBytes() >= settings.bufferBytes() / 3) {
+        buffer.drainEvents(event -> buffer.getGaps().addEvent(Gap.Cause.BUFFER_FULL, event));
+      }
       batcher.sealEvents(startMicros, closing);
       lastSealIssued = closing;
       nextBatchMicros = now + BATCH_INTERVAL_MICROS - TICK_MICROS / 2;

@@ -1,6 +1,7 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.analysis.window.Windows;
+import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
@@ -8,10 +9,9 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.wire.Frame;
-import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,7 @@ public final class Admission {
   private long shuffleLagMicros;
   private long overloadedUntilMicros;
   private long overloadedSinceMicros;
+  private long queueFullUntilMicros;
   private long laggingUntilMicros;
   private long backlogUntilMicros;
   private long lastNormalLoadMicros;
@@ -70,6 +71,24 @@ public final class Admission {
         : null;
   }
 
+  /**
+   * Returns why this batch is refused, or null. One starved emitter would make every window
+   * incomplete.
+   */
+  @Nullable Refusal findRefusal(BatchId id) {
+    if (storage.hasBatch(id)) {
+      return null;
+    }
+    boolean contended = scheduler.getMonotonicMicros() < queueFullUntilMicros;
+    if (storage.isFull()) {
+      queueFullUntilMicros = scheduler.getMonotonicMicros() + OVERLOAD_HOLD_MICROS;
+    }
+    Refusal refusal = findRefusal();
+    return refusal == null && contended && storage.hasUsedShare(id.emitterId())
+        ? Refusal.OVERLOADED
+        : refusal;
+  }
+
   /** Updates the load and the sampling. Call it at every tick. */
   public void updateLoad(long lagMicros) {
     shuffleLagMicros = lagMicros;
@@ -83,7 +102,7 @@ public final class Admission {
         now - lastNormalLoadMicros > SAMPLE_AFTER_MICROS
             && now < laggingUntilMicros
             && wallMicros >= sampling.untilMicros() + SLICE_MICROS;
-    if (starts || (isSampling() && isHalfOfCollectors(PeerMessage.Load::backlogged))) {
+    if (starts || (isSampling() && now < backlogUntilMicros)) {
       requestedUntilMicros = leaseEndMicros;
     }
     requestedUntilMicros =
@@ -110,7 +129,6 @@ public final class Admission {
         connectionCount,
         log.estimateDelayMicros(),
         scheduler.getMonotonicMicros() < overloadedUntilMicros,
-        scheduler.getMonotonicMicros() < backlogUntilMicros,
         requestedUntilMicros);
   }
 
@@ -122,7 +140,9 @@ public final class Admission {
   void observeBatch(BatchHeader header) {
     long ageMicros =
         header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
-    if (ageMicros > BACKLOG_MICROS) {
+    // Emitters send late batches last, so those do not delay a new slice.
+    if (ageMicros > BACKLOG_MICROS
+        && ageMicros < CollectorSettings.DEFAULT.getWindowDeadlineMicros()) {
       backlogUntilMicros = scheduler.getMonotonicMicros() + BACKLOG_MICROS / 2;
     }
     if (ageMicros > SAMPLE_AFTER_MICROS
@@ -147,12 +167,7 @@ public final class Admission {
   }
 
   private boolean isClusterOverloaded() {
-    return isHalfOfCollectors(PeerMessage.Load::overloaded);
-  }
-
-  private boolean isHalfOfCollectors(Predicate<PeerMessage.Load> condition) {
-    List<PeerMessage.Load> loads = peers.streamProgress().map(PeerMessage.Progress::load).toList();
-    return 2 * loads.stream().filter(condition).count()
+    return 2 * peers.streamProgress().filter(progress -> progress.load().overloaded()).count()
         >= Math.max(2, peers.getMap().collectors().size());
   }
 
@@ -166,6 +181,7 @@ public final class Admission {
             .mapToInt(progress -> progress.load().connectionCount())
             .average()
             .orElse(connectionCount);
-    return connectionCount - (int) (1.2 * mean) - 8;
+    boolean overloaded = scheduler.getMonotonicMicros() < overloadedUntilMicros;
+    return connectionCount - (int) (1.2 * Math.ceil(mean)) - (overloaded ? 0 : 8);
   }
 }

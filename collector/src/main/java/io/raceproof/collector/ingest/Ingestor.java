@@ -141,7 +141,7 @@ public final class Ingestor {
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
     }
     admission.observeBatch(header);
-    Refusal refusal = storage.hasBatch(header.id()) ? null : admission.findRefusal();
+    Refusal refusal = admission.findRefusal(header.id());
     if (refusal != null) {
       refuseBatch(link, header, refusal);
       return;

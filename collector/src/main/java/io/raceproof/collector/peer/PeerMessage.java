@@ -62,15 +62,10 @@ public sealed interface PeerMessage {
    * The load on one collector.
    *
    * @param overloaded whether it has just refused a batch for lack of capacity
-   * @param backlogged whether its emitters are sending old batches
    * @param samplingUntilMicros until when it asks the fleet to sample; 0 if it does not
    */
   record Load(
-      int connectionCount,
-      long writeDelayMicros,
-      boolean overloaded,
-      boolean backlogged,
-      long samplingUntilMicros) {}
+      int connectionCount, long writeDelayMicros, boolean overloaded, long samplingUntilMicros) {}
 
   record CoverageRequest(long epoch, long fromMicros) implements Fenced {}
 

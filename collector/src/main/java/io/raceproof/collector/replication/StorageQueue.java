@@ -4,6 +4,7 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class StorageQueue {
   private final Scheduler scheduler;
   private final long maxBytes;
   private final Map<BatchId, Entry> entries = new LinkedHashMap<>();
+  private final Map<Long, Integer> queuedCounts = new HashMap<>();
   private Set<BatchId> storedIds = new HashSet<>();
   private Set<BatchId> olderStoredIds = new HashSet<>();
   private long storedIdsMicros;
@@ -77,6 +79,7 @@ public final class StorageQueue {
               batch.bytes().length(),
               new ArrayList<>(List.of(listener)));
       entries.put(id, entry);
+      queuedCounts.merge(id.emitterId(), 1, Integer::sum);
       queuedBytes += entry.length;
       store.storeBatch(
           batch, () -> finishEntry(id, entry, true), () -> finishEntry(id, entry, false));
@@ -87,14 +90,28 @@ public final class StorageQueue {
     return entries.isEmpty();
   }
 
+  /**
+   * Whether the queue is half full and the emitter has a batch in it. The other half is for the
+   * emitters that have none.
+   */
+  public boolean hasUsedShare(long emitterId) {
+    return queuedBytes > getCapacityBytes() / 2 && queuedCounts.containsKey(emitterId);
+  }
+
   public boolean isFull() {
-    return queuedBytes > Math.min((double) maxBytes, MIN_CAPACITY_BYTES + recentBytes)
+    return queuedBytes > getCapacityBytes()
         || (queuedBytes > NEGLIGIBLE_BYTES
             && scheduler.getMonotonicMicros() - entries.values().iterator().next().queuedMicros
                 > MAX_DELAY_MICROS);
   }
 
+  private long getCapacityBytes() {
+    return Math.min(maxBytes, MIN_CAPACITY_BYTES + (long) recentBytes);
+  }
+
   private void finishEntry(BatchId id, Entry entry, boolean durable) {
+    queuedCounts.computeIfPresent(
+        id.emitterId(), (emitterId, count) -> count == 1 ? null : count - 1);
     entries.remove(id);
     queuedBytes -= entry.length;
     if (durable) {

@@ -13,7 +13,7 @@ final class SimulatedCluster {
   /** Retention is short enough to cycle within a history. */
   static final CollectorSettings SETTINGS =
       CollectorSettings.DEFAULT
-          .withRetention(Duration.ofSeconds(15), Duration.ofSeconds(10), Duration.ofSeconds(10))
+          .withRetention(Duration.ofSeconds(20), Duration.ofSeconds(15), Duration.ofSeconds(10))
           .withMemoryBytes(16 << 20);
 
   final EventQueue queue;

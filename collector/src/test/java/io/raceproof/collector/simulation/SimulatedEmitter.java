@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * traffic.
  */
 final class SimulatedEmitter implements Transport {
-  private static final long BUFFER_BYTES = 3 << 20;
+
   private static final long MAX_CLOCK_SKEW_MICROS = 30_000;
   private static final long RETRANSMIT_MICROS = 1_000_000;
 
@@ -51,7 +51,7 @@ final class SimulatedEmitter implements Transport {
         cluster.collectors.stream().map(collector -> collector.dataAddress).toList();
     session =
         new EmitterSession(
-            new EmitterSettings(origin, addresses, null, BUFFER_BYTES),
+            new EmitterSettings(origin, addresses),
             "",
             new HybridClock(process::getWallMicros),
             this);

@@ -13,9 +13,9 @@ final class Simulation {
   private static final int EMITTER_COUNT = 4;
   private static final int FAULT_ROUND_COUNT = 2;
   private static final long RACE_INTERVAL_MICROS = 700_000;
-  private static final long MAX_FAULT_MICROS = 18 * SECOND;
+  private static final long MAX_FAULT_MICROS = 24 * SECOND;
   private static final long REPAIR_MICROS = 8 * SECOND;
-  private static final long SETTLE_MICROS = 22 * SECOND;
+  private static final long SETTLE_MICROS = 27 * SECOND;
 
   final SimulatedCluster cluster;
   final Workload workload;
