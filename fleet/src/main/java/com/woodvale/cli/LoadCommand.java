@@ -1,9 +1,11 @@
 package com.woodvale.cli;
 
+import com.woodvale.harness.AuditExchange;
 import com.woodvale.harness.DataDirectory;
 import com.woodvale.harness.FleetRun;
 import com.woodvale.load.FlowAudit;
 import com.woodvale.load.HostAudit;
+import com.woodvale.load.LoadGenerator;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +28,11 @@ final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     DataDirectory directory = data.getDirectory();
-    HostAudit audit =
-        FleetRun.sendTraffic(directory, load.buildShare(directory.readTopology(), hostIndex));
+    LoadGenerator.Share share = load.buildShare(directory.readTopology(), hostIndex);
+    AuditExchange exchange = new AuditExchange(share.topology());
+    exchange.deleteAudit(hostIndex);
+    HostAudit audit = FleetRun.sendTraffic(directory, share);
+    exchange.uploadAudit(hostIndex, audit);
     return FlowAudit.sumCounts(audit.flows()).failed() == 0 ? 0 : 1;
   }
 }

@@ -50,12 +50,13 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-running",
-      description = "Leave the processes running until the stop command. Implied on several hosts.")
+      description = "Leave the processes running until the stop command.")
   boolean keepsRunning;
 
   @Option(
       names = "--no-load",
-      description = "Only start the processes and leave them running, for the load command.")
+      description =
+          "Only start the processes and leave them running, for the load command. Implied on several hosts.")
   boolean skipsLoad;
 
   @Override
@@ -72,14 +73,14 @@ final class RunCommand implements Callable<Integer> {
     } else if (agentJar != null) {
       throw new IllegalArgumentException("--agent requires --collectors");
     }
+    skipsLoad |= share.topology().hosts().size() > 1;
     FleetRun run = FleetRun.open(directory.root());
     run.startFleet(share, jvmOptions);
     long failedCount =
         skipsLoad
             ? 0
             : FlowAudit.sumCounts(FleetRun.sendTraffic(directory, share).flows()).failed();
-    // Other hosts may still be calling this host's services.
-    if (keepsRunning || skipsLoad || share.topology().hosts().size() > 1) {
+    if (keepsRunning || skipsLoad) {
       run.keepRunning();
     }
     return failedCount == 0 ? 0 : 1;

@@ -1,5 +1,7 @@
 package com.woodvale.cli;
 
+import com.woodvale.harness.AuditExchange;
+import com.woodvale.harness.DataDirectory;
 import com.woodvale.harness.RaceproofCli;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -23,6 +25,8 @@ final class ScoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return score.printScore(new RaceproofCli(), api, data.getDirectory());
+    DataDirectory directory = data.getDirectory();
+    new AuditExchange(directory.readTopology()).downloadAudits(directory);
+    return score.printScore(new RaceproofCli(), api, directory);
   }
 }

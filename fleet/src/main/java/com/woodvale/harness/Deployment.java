@@ -33,7 +33,7 @@ public final class Deployment {
   }
 
   /**
-   * Returns when the processes of all hosts accept connections.
+   * Returns when the processes of this host accept connections.
    *
    * @param jvmOptions options for the service JVMs, such as those of the agent
    */
@@ -64,7 +64,7 @@ public final class Deployment {
               "-cp", build.getJarFile().toString(), GatewayMain.class.getName()),
           Catalog.buildListenerEnvironment(topology, gateway));
     }
-    topology.redisShards().forEach(this::waitUntilListening);
+    selectLocal(topology.redisShards(), host).forEach(this::waitUntilListening);
     FleetSpec.Sql sql = topology.spec().selection().sql();
     if (sql != null) {
       DatabaseServer.startServer(topology, sql.engine(), processes);
@@ -83,7 +83,7 @@ public final class Deployment {
         processes.startProcess(name + "-" + instance.port(), command, service.env());
       }
     }
-    listeners.forEach(this::waitUntilListening);
+    selectLocal(listeners, host).forEach(this::waitUntilListening);
   }
 
   public void stopProcesses() throws IOException {

@@ -2,6 +2,7 @@ package com.woodvale.load;
 
 import com.woodvale.plan.Flow;
 import com.woodvale.scenario.Harm;
+import com.woodvale.scenario.LoadHost;
 import com.woodvale.scenario.LoadProfile;
 import com.woodvale.scenario.Scenario;
 import com.woodvale.scenario.Trial;
@@ -40,7 +41,12 @@ final class FlowDriver {
     this.scenario = flow.variant().scenario();
     this.share = share;
     this.context =
-        new Trial.Context(flow.createShop(redis), share.profile(), executor, this::recordHarm);
+        new Trial.Context(
+            flow.createShop(redis),
+            new LoadHost(share.hostIndex(), share.topology().hosts().size()),
+            share.profile(),
+            executor,
+            this::recordHarm);
   }
 
   /** Returns when the last trial has been audited. */

@@ -4,6 +4,7 @@ import com.woodvale.util.Address;
 import com.woodvale.util.Document;
 import com.woodvale.util.Http;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -50,8 +51,14 @@ public final class ServiceClient {
     return Http.send(buildRequest(getPeerServiceIndex(request), operation, request)).body();
   }
 
-  public CompletableFuture<Http.Response> callPeerAsync(String operation, Document request) {
-    return Http.sendAsync(buildRequest(getPeerServiceIndex(request), operation, request));
+  /** As {@link #call}, for high request rates. */
+  public Document callWithUrlConnection(Role role, String operation, Document request) {
+    return postWithUrlConnection(discovery.getServiceIndex(role), operation, request);
+  }
+
+  /** As {@link #callPeer}, for high request rates. */
+  public Document callPeerWithUrlConnection(String operation, Document request) {
+    return postWithUrlConnection(getPeerServiceIndex(request), operation, request);
   }
 
   public String getPeerName(Document request) {
@@ -62,17 +69,24 @@ public final class ServiceClient {
     return discovery.getServiceCount();
   }
 
-  private int getPeerServiceIndex(Document request) {
+  int getPeerServiceIndex(Document request) {
     return Math.floorMod(
         discovery.getServiceIndex(Role.PEER) + request.getLong("peer"),
         discovery.getServiceCount());
   }
 
+  private Document postWithUrlConnection(int serviceIndex, String operation, Document request) {
+    String body = request.toString();
+    return Http.postWithUrlConnection(buildUri(serviceIndex, operation, body), body).body();
+  }
+
   private HttpRequest.Builder buildRequest(int serviceIndex, String operation, Document request) {
-    Address instance = discovery.selectInstance(serviceIndex, request.toString().hashCode());
-    return Http.buildPost(
-        instance.toUri(formatPath(discovery.getServiceName(serviceIndex), namespace, operation)),
-        request);
+    return Http.buildPost(buildUri(serviceIndex, operation, request.toString()), request);
+  }
+
+  private URI buildUri(int serviceIndex, String operation, String body) {
+    Address instance = discovery.selectInstance(serviceIndex, body.hashCode());
+    return instance.toUri(formatPath(discovery.getServiceName(serviceIndex), namespace, operation));
   }
 
   public static String formatPath(String serviceName, String namespace, String operation) {

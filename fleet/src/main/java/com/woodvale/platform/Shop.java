@@ -73,6 +73,13 @@ public final class Shop {
     return new Key(traits.keyStyle().formatKey(namespace, noun, id), Long.hashCode(id));
   }
 
+  /** Returns a key that only the request's peer service uses. All its keys are on one shard. */
+  public Key getPeerKey(Document request, String noun, long id) {
+    return new Key(
+        getKey(services.getPeerName(request) + ":" + noun, id).name(),
+        services.getPeerServiceIndex(request));
+  }
+
   /** Returns a key that belongs to no entity. All such keys of a flow are on one shard. */
   public Key getSharedKey(String noun, String name) {
     return new Key(traits.keyStyle().formatKey(namespace, noun, name), namespace.hashCode());

@@ -65,11 +65,13 @@ final class TrafficScenarios {
         trial
             .shop()
             .services()
-            .callPeer(
+            .callPeerWithUrlConnection(
                 "submit",
                 trial
                     .buildRequest()
-                    .with("peer", trial.random().nextInt(serviceCount))
+                    .with(
+                        "peer",
+                        trial.context().host().selectEntryService(serviceCount, trial.random()))
                     .with("span", span)
                     .with("product", PRODUCTS.sampleRank(trial.random()))
                     .with("quantity", trial.random().nextInt(1, 4))
@@ -136,7 +138,7 @@ final class TrafficScenarios {
                       trial
                           .shop()
                           .services()
-                          .call(
+                          .callWithUrlConnection(
                               BACK, "sell", request.with("context", Payloads.generateText(index)));
                       responseCount.incrementAndGet();
                     } finally {

@@ -34,7 +34,11 @@ public final class Trial {
 
   /** What all trials of a flow share. */
   public record Context(
-      Shop shop, LoadProfile profile, Executor executor, Consumer<Harm> harmListener) {}
+      Shop shop,
+      LoadHost host,
+      LoadProfile profile,
+      Executor executor,
+      Consumer<Harm> harmListener) {}
 
   private final Context context;
   private final long id;

@@ -4,11 +4,12 @@ import com.woodvale.gateway.GatewayPaths;
 import com.woodvale.platform.Shop;
 import com.woodvale.store.Key;
 import com.woodvale.util.Document;
-import com.woodvale.util.Http;
 import com.woodvale.util.Payloads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * One service's step in a checkout: two store accesses, then calls to up to three other services.
@@ -20,6 +21,8 @@ public final class Checkout {
   private static final int MAX_FAN_OUT = 3;
   private static final int EXPIRY_SECONDS = 120;
 
+  private static final Executor CALL_EXECUTOR = Executors.newCachedThreadPool();
+
   private Checkout() {}
 
   public static Document submitOrder(Shop shop, Document request) {
@@ -30,7 +33,7 @@ public final class Checkout {
 
   public static Document runStep(Shop shop, Document request) {
     String service = shop.services().getPeerName(request);
-    Key product = shop.getKey(service + ":product", request.getLong("product"));
+    Key product = shop.getPeerKey(request, "product", request.getLong("product"));
     // A quarter of the services count demand per product; the others look up an optional surcharge.
     long surcharge = 0;
     if (request.getLong("peer") % 4 == 0) {
@@ -42,7 +45,9 @@ public final class Checkout {
         Document.of("product", request.getLong("product"))
             .with("amount", request.getLong("amount") + surcharge)
             .with("session", request.getText("session"));
-    shop.redis().execute("SETEX", shop.getKey(service + ":order", request), EXPIRY_SECONDS, entry);
+    shop.redis()
+        .execute(
+            "SETEX", shop.getPeerKey(request, "order", request.getId()), EXPIRY_SECONDS, entry);
     return entry
         .with("id", request.getId())
         .with("service", service)
@@ -54,16 +59,18 @@ public final class Checkout {
     List<Document> calls = splitRange(request, shop.services().getServiceCount());
     long visitedCount = 0;
     if (calls.size() > 1 && request.getLong("peer") % 2 == 0) {
-      List<CompletableFuture<Http.Response>> responses = new ArrayList<>();
+      List<CompletableFuture<Document>> responses = new ArrayList<>();
       for (Document call : calls) {
-        responses.add(shop.services().callPeerAsync("step", call));
+        responses.add(
+            CompletableFuture.supplyAsync(
+                () -> shop.services().callPeerWithUrlConnection("step", call), CALL_EXECUTOR));
       }
       for (var response : responses) {
-        visitedCount += response.join().body().getLong("visited");
+        visitedCount += response.join().getLong("visited");
       }
     } else {
       for (Document call : calls) {
-        visitedCount += shop.services().callPeer("step", call).getLong("visited");
+        visitedCount += shop.services().callPeerWithUrlConnection("step", call).getLong("visited");
       }
     }
     return visitedCount;

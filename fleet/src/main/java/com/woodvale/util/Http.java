@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,7 +19,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
-/** JSON over HTTP/1.1 with the JDK's client and server. The process shares one connection pool. */
+/**
+ * JSON over HTTP/1.1 with the JDK's clients and server. The process shares their connection pools.
+ */
 public final class Http {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(90);
   private static final int BACKLOG = 4096;
@@ -57,12 +63,38 @@ public final class Http {
         .thenApply(Http::parseResponse);
   }
 
-  private static Response parseResponse(HttpResponse<String> response) {
-    if (response.statusCode() != 200 && response.statusCode() != 409) {
-      throw new IllegalStateException(
-          response.uri() + " returned status " + response.statusCode() + ": " + response.body());
+  /** As {@link #send}, through {@link HttpURLConnection}, which costs less CPU per call. */
+  public static Response postWithUrlConnection(URI uri, String body) {
+    try {
+      var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout((int) DEFAULT_TIMEOUT.toMillis());
+      connection.setReadTimeout((int) DEFAULT_TIMEOUT.toMillis());
+      connection.setRequestMethod("POST");
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(body.getBytes(UTF_8));
+      }
+      int status = connection.getResponseCode();
+      try (InputStream input =
+          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+        return parseResponse(
+            uri, status, input == null ? "" : new String(input.readAllBytes(), UTF_8));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(uri + " failed: " + e, e);
     }
-    return new Response(response.statusCode(), Document.parse(response.body()));
+  }
+
+  private static Response parseResponse(HttpResponse<String> response) {
+    return parseResponse(response.uri(), response.statusCode(), response.body());
+  }
+
+  private static Response parseResponse(URI uri, int status, String body) {
+    if (status != 200 && status != 409) {
+      throw new IllegalStateException(uri + " returned status " + status + ": " + body);
+    }
+    return new Response(status, Document.parse(body));
   }
 
   /** Starts a server with one thread per concurrent request. */

@@ -1,0 +1,52 @@
+# shellcheck shell=bash
+# CPU and memory by role, for hosts that run nothing but the test.
+
+# sample_usage ROLES: every 5 s, prints one line for each program: the Unix time, ROLES/PROGRAM,
+# cumulative CPU seconds and resident MiB. The program `host` is the whole machine.
+sample_usage() {
+  local ticks_per_second page_bytes
+  ticks_per_second=$(getconf CLK_TCK)
+  page_bytes=$(getconf PAGESIZE)
+  while true; do
+    ps -ww -e -o pid=,comm=,args= | awk -v time="$(date +%s.%2N)" -v roles="$1" \
+      -v ticks_per_second="$ticks_per_second" -v page_bytes="$page_bytes" '
+      $2 ~ /^(java|redis-server|valkey-server)$/ {
+        program = $2 != "java" ? "redis" : /\.Main node / ? "node" : /GatewayMain/ ? "gateway" : \
+          /FleetCommand load|BenchCommand/ ? "load" : /raceproof\.service=/ ? "services" : ""
+        file = "/proc/" $1 "/stat"
+        # Sandboxed processes are too short-lived to sample; the host total includes them.
+        if (program == "" || (roles ~ /sandbox/ && program != "node") || (getline <file) <= 0) next
+        ticks[program] += $14 + $15
+        mib[program] += $24 * page_bytes / 1048576
+      }
+      END {
+        getline <"/proc/stat"
+        ticks["host"] = $2 + $3 + $4 + $7 + $8
+        while ((getline <"/proc/meminfo") > 0) if ($1 == "AnonPages:") mib["host"] = $2 / 1024
+        for (program in ticks)
+          printf "%s\t%s/%s\t%.2f\t%d\n", time, roles, program, ticks[program] / ticks_per_second, mib[program]
+      }'
+    sleep 5
+  done
+}
+
+# summarize_usage FROM TO FILE...: prints the mean cores and the peak memory in the interval.
+summarize_usage() {
+  printf '%-32s %6s %9s %14s %12s\n' role/program hosts cores max_host_cores max_host_mib
+  awk -v from="$1" -v to="$2" '
+    $1 >= from && $1 <= to {
+      key = FILENAME SUBSEP $2
+      if (!(key in first_time)) { first_time[key] = $1; first_cpu[key] = $3; name[key] = $2 }
+      else cores[key] = ($3 - first_cpu[key]) / ($1 - first_time[key])
+      if ($4 > max_mib[$2]) max_mib[$2] = $4
+    }
+    END {
+      for (key in cores) {
+        host_count[name[key]]++
+        total[name[key]] += cores[key]
+        if (cores[key] > max_cores[name[key]]) max_cores[name[key]] = cores[key]
+      }
+      for (role in total)
+        printf "%-32s %6d %9.2f %14.2f %12d\n", role, host_count[role], total[role], max_cores[role], max_mib[role]
+    }' "${@:3}" | sort
+}
