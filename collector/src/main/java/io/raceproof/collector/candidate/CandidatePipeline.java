@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -75,7 +76,7 @@ public final class CandidatePipeline {
   /** Forgets the witnesses before {@code micros}, except the pinned ones. */
   public void evictBefore(long micros) {
     long now = getNowMicros();
-    queues.values().forEach(queue -> queue.removeWitnessesBefore(micros));
+    queues.values().forEach(queue -> queue.removeWitnessesBefore(micros, now));
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
   }
 
@@ -88,6 +89,12 @@ public final class CandidatePipeline {
     }
     long now = getNowMicros();
     WindowView view = views.get();
+    long edgeMicros =
+        platform.scheduler().getWallMicros()
+            - TimeUnit.MICROSECONDS.convert(settings.horizon().plus(settings.windowDeadline()));
+    queues.values().stream()
+        .filter(queue -> queue.isDue(now))
+        .forEach(queue -> queue.removeRetentionArtifacts(view, edgeMicros));
     List<WitnessOffer> offers =
         queues.values().stream()
             .filter(queue -> queue.isDue(now))

@@ -5,6 +5,7 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,17 @@ final class WitnessQueue {
   /** One witness per window, for longer than the default window deadline. */
   private static final int MAX_WITNESS_COUNT = 20;
 
+  /**
+   * How long the controller may defer a class whose witnesses were already old when they were
+   * found.
+   */
+  private static final long MIN_OFFER_MICROS = 60_000_000;
+
   private final List<Witness> witnesses = new ArrayList<>();
   private long occurrenceCount;
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
-  private boolean offered;
+  private long firstOfferMicros = Long.MAX_VALUE;
 
   void addWitness(Witness witness, long count) {
     occurrenceCount += count;
@@ -47,7 +54,7 @@ final class WitnessQueue {
    * Whether the controller has never heard of these witnesses, so that the log must retain them.
    */
   boolean isPinned() {
-    return !offered;
+    return firstOfferMicros == Long.MAX_VALUE;
   }
 
   boolean isEmpty() {
@@ -75,7 +82,7 @@ final class WitnessQueue {
   }
 
   void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
-    offered = true;
+    firstOfferMicros = Math.min(firstOfferMicros, monotonicMicros);
     occurrenceCount -= offer.occurrenceCount();
     long retryMicros =
         monotonicMicros
@@ -86,7 +93,7 @@ final class WitnessQueue {
     } else {
       nextIncompleteOfferMicros = retryMicros;
     }
-    if (decision.accepted() || !offer.complete()) {
+    if (decision.accepted()) {
       witnesses.remove(offer.witness());
     }
   }
@@ -96,8 +103,24 @@ final class WitnessQueue {
     nextOfferMicros = Math.min(nextOfferMicros, monotonicMicros);
   }
 
-  void removeWitnessesBefore(long micros) {
-    if (!isPinned()) {
+  /**
+   * Removes the witnesses that a replay found at the oldest edge of the logs, where retention has
+   * left holes.
+   */
+  void removeRetentionArtifacts(WindowView view, long beforeMicros) {
+    witnesses.removeIf(
+        witness ->
+            witness.endMicros() < beforeMicros
+                && TraceCompleteness.judgeWitness(witness, view).missingEvidence().stream()
+                    .map(MissingEvidence::cause)
+                    .filter(cause -> cause != MissingEvidence.Cause.EVICTED)
+                    .distinct()
+                    .toList()
+                    .equals(List.of(MissingEvidence.Cause.MISSING_BATCH)));
+  }
+
+  void removeWitnessesBefore(long micros, long monotonicMicros) {
+    if (monotonicMicros - firstOfferMicros > MIN_OFFER_MICROS) {
       witnesses.removeIf(witness -> witness.startMicros() < micros);
     }
   }

@@ -5,9 +5,12 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ public final class BatchLog {
   private final List<Segment> segments = new ArrayList<>();
   private long maxGroupBytes = MIN_GROUP_BYTES;
   private final List<Append> queue = new ArrayList<>();
+  private final Map<BatchId, LogEntry> entriesById = new HashMap<>();
   private @Nullable Segment openSegment;
   private long openedMicros;
   private long nextSegmentId;
@@ -78,6 +82,19 @@ public final class BatchLog {
     queue.add(new Append(scheduler.getMonotonicMicros(), record, batch, onDurable, onFailure));
     pendingBytes += record.getLength();
     scheduleCommit();
+  }
+
+  /**
+   * Returns the durable copy with this id and receive time, unless it is known to be unreadable.
+   */
+  public @Nullable LogEntry findCopy(BatchId id, long receivedMicros) {
+    LogEntry entry = entriesById.get(id);
+    return entry != null && entry.getReceivedMicros() == receivedMicros ? entry : null;
+  }
+
+  /** Lets a peer's copy replace {@code entry}. */
+  public void markUnreadable(LogEntry entry) {
+    entriesById.remove(entry.getBatchId(), entry);
   }
 
   /**
@@ -125,7 +142,10 @@ public final class BatchLog {
             .toList();
     segments.removeAll(expired);
     for (Segment segment : expired) {
-      segment.entries.forEach(LogEntry::markDeleted);
+      for (LogEntry entry : segment.entries) {
+        entry.markDeleted();
+        entriesById.remove(entry.getBatchId(), entry);
+      }
       storedBytes -= segment.length;
     }
     writer.submitTask(
@@ -238,6 +258,7 @@ public final class BatchLog {
       pendingBytes -= length;
       if (durable) {
         LogEntry entry = segment.addEntry(segment.length, append.record, append.batch);
+        entriesById.put(entry.getBatchId(), entry);
         segment.length += length;
         storedBytes += length;
         writtenBytes += length;
@@ -272,6 +293,7 @@ public final class BatchLog {
           segmentId,
           LogRecord.FORMAT_VERSION);
     }
+    segment.entries.forEach(entry -> entriesById.put(entry.getBatchId(), entry));
     segments.add(segment);
     storedBytes += segment.length;
     nextSegmentId = segmentId + 1;

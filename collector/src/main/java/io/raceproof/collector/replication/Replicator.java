@@ -66,7 +66,8 @@ public final class Replicator {
         batch,
         receivedMicros,
         entry -> {
-          takeOwnership(entry, batch);
+          entry.markOwned();
+          shuffler.addBatch(entry, batch);
           pending.entry = entry;
           pending.completeCopy();
         },
@@ -86,6 +87,12 @@ public final class Replicator {
     Runnable refuse =
         () ->
             peers.sendMessage(primary, new PeerMessage.CopyReply(List.of(request.copyId()), false));
+    Batch batch = Batch.decode(request.batch());
+    LogEntry existing = log.findCopy(batch.header().id(), request.receivedMicros());
+    if (existing != null) {
+      acceptCopy(existing, primary, request.copyId());
+      return;
+    }
     // The margin over the emitters' limit lets accepted batches finish before new ones start.
     if (log.isFull()
         || log.getPendingBytes() > 2 * settings.getQueueBytes()
@@ -95,18 +102,10 @@ public final class Replicator {
       refuse.run();
       return;
     }
-    Batch batch = Batch.decode(request.batch());
     log.appendBatch(
         batch,
         request.receivedMicros(),
-        entry -> {
-          entry.setPartnerIncarnation(primary.incarnation());
-          if (hasLostPartner(entry)) {
-            takeOwnership(entry, batch);
-            queueRepair(entry);
-          }
-          confirmCopy(primary, request.copyId());
-        },
+        entry -> acceptCopy(entry, primary, request.copyId()),
         refuse);
   }
 
@@ -119,6 +118,7 @@ public final class Replicator {
    */
   public void reportUnreadable(LogEntry entry) {
     if (!entry.isDeleted()) {
+      log.markUnreadable(entry);
       unreadableIds.add(entry.getBatchId());
     }
   }
@@ -127,9 +127,7 @@ public final class Replicator {
     Set<BatchId> ids = Set.copyOf(loss.batchIds());
     for (LogEntry entry :
         log.listEntries(entry -> !entry.isOwned() && ids.contains(entry.getBatchId()))) {
-      entry.markOwned();
-      shuffler.replayBatch(entry);
-      queueRepair(entry);
+      takeOverBatch(entry);
     }
   }
 
@@ -196,9 +194,20 @@ public final class Replicator {
     return !unrepaired.isEmpty();
   }
 
-  private void takeOwnership(LogEntry entry, Batch batch) {
-    entry.markOwned();
-    shuffler.addBatch(entry, batch);
+  private void acceptCopy(LogEntry entry, Member primary, long copyId) {
+    entry.setPartnerIncarnation(primary.incarnation());
+    if (hasLostPartner(entry)) {
+      takeOverBatch(entry);
+    }
+    confirmCopy(primary, copyId);
+  }
+
+  private void takeOverBatch(LogEntry entry) {
+    if (!entry.isOwned()) {
+      entry.markOwned();
+      shuffler.replayBatch(entry);
+    }
+    queueRepair(entry);
   }
 
   /** Answers all requests of one group commit in one message per peer. */

@@ -27,7 +27,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The controller's side of {@link CollectorRegistry} and {@link CandidateSink}, without Raft. It
- * accepts every offer. Thread-safe.
+ * accepts every offer by default. Thread-safe.
  */
 public final class InMemoryController implements CollectorRegistry, CandidateSink {
   private static final long EXPIRY_MICROS = 3_000_000;
@@ -44,6 +44,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   private final Set<String> drainingIds = new HashSet<>();
   private ClusterMap map = ClusterMap.EMPTY;
   private long rosterVersion;
+  private boolean accepting = true;
 
   public InMemoryController(LongSupplier clockMicros, Consumer<Candidate> onCandidate) {
     this.clockMicros = clockMicros;
@@ -89,8 +90,12 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   }
 
   @Override
-  public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
-    return Collections.nCopies(offers.size(), new OfferDecision(true, 0));
+  public synchronized List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
+    return Collections.nCopies(offers.size(), new OfferDecision(accepting, 0));
+  }
+
+  synchronized void setAccepting(boolean value) {
+    accepting = value;
   }
 
   @Override

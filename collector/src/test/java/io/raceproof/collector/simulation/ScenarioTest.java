@@ -4,6 +4,7 @@ import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
@@ -114,6 +115,45 @@ class ScenarioTest {
                         .filter(collector -> collector.hasEverSynced(sent.batch))
                         .count()
                     >= 2);
+  }
+
+  @Test
+  void repeatedRestartsLeaveAtMostOneCopyOnEachCollector() {
+    for (int count = 0; count < 8; count++) {
+      SimulatedCollector collector = cluster.collectors.get(count % cluster.collectors.size());
+      collector.losePower();
+      collector.startProcess();
+      queue.runFor(4 * SECOND);
+    }
+    long recordBytes =
+        cluster.history.batches.values().stream()
+            .mapToLong(sent -> sent.batch.bytes().length() + 20)
+            .sum();
+    assertThat(cluster.collectors)
+        .map(
+            collector ->
+                cluster
+                    .controller
+                    .findStatus(collector.host)
+                    .orElseThrow()
+                    .ingestion()
+                    .storedBytes())
+        .allMatch(bytes -> bytes <= recordBytes);
+  }
+
+  @Test
+  void offersADeferredIncompleteWitnessAgain() {
+    SimulatedEmitter bystander = cluster.emitters.get(0);
+    bystander
+        .session
+        .getBuffer()
+        .recordGap(Gap.Cause.HOOK_FAILURE, bystander.readMicros(), bystander.readMicros() + SECOND);
+    cluster.controller.setAccepting(false);
+    simulation.workload.startRace();
+    queue.runFor(20 * SECOND);
+    cluster.controller.setAccepting(true);
+    queue.runFor(2 * SECOND);
+    assertThat(candidates).isNotEmpty().noneMatch(ScenarioTest::isComplete);
   }
 
   @Test
