@@ -26,11 +26,11 @@ public record Execution(SqlStatement statement, StatementModel model, SqlResult 
   }
 
   /**
-   * Whether this write's accesses belong to a request of {@code kind}. Inside a transaction, only a
-   * failure is final.
+   * Whether this write's accesses belong to a request of {@code kind}. Those of a transaction
+   * belong to its end.
    */
   public boolean isSettledBy(SqlRequest.Kind kind) {
-    return model.kind().isWrite() && (kind != SqlRequest.Kind.EXECUTE || !result.hasAffectedRows());
+    return model.kind().isWrite() && kind != SqlRequest.Kind.EXECUTE;
   }
 
   /** Classifies this write as a whole, when a request of {@code kind} settles it. */

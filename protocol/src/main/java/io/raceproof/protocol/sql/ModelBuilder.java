@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelBuilder {
   private final List<ScanBuilder> scans = new ArrayList<>();
   private final List<JoinCondition> joins = new ArrayList<>();
-  private final List<Output> outputs = new ArrayList<>();
+  private List<Output> outputs = List.of();
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final Set<String> virtualTables = new HashSet<>(Set.of("dual"));
   private @Nullable Operand limit;
@@ -70,8 +70,11 @@ final class ModelBuilder {
     }
   }
 
-  /** Adds a query. Its rows are the statement's result if {@code returned} is true. */
-  void addQuery(Select query, @Nullable QueryScope parent, boolean returned) {
+  /**
+   * Adds a query and returns its select list. Its rows are the statement's result if {@code
+   * returned} is true.
+   */
+  List<Output> addQuery(Select query, @Nullable QueryScope parent, boolean returned) {
     addWithItems(query.getWithItemsList());
     if (query.getForMode() != null) {
       traits.add(Trait.LOCKING);
@@ -89,13 +92,18 @@ final class ModelBuilder {
         limit = Operand.UNKNOWN;
       }
     }
+    List<Output> selectList = List.of();
     if (query instanceof ParenthesedSelect nested) {
-      addQuery(nested.getSelect(), parent, returned);
+      selectList = addQuery(nested.getSelect(), parent, returned);
     } else if (query instanceof SetOperationList union) {
       union.getSelects().forEach(branch -> addQuery(branch, parent, false));
     } else if (query instanceof PlainSelect select) {
-      addPlainSelect(select, new QueryScope(this, parent), returned);
+      selectList = addPlainSelect(select, new QueryScope(this, parent), returned);
     }
+    if (returned) {
+      outputs = selectList;
+    }
+    return selectList;
   }
 
   /** Adds a FROM clause, and returns whether it consists of inner and left joins of tables. */
@@ -143,7 +151,7 @@ final class ModelBuilder {
         Set.copyOf(traits));
   }
 
-  private void addPlainSelect(PlainSelect select, QueryScope scope, boolean returned) {
+  private List<Output> addPlainSelect(PlainSelect select, QueryScope scope, boolean returned) {
     if (returned
         && select.getFromItem() == null
         && select.getSelectItems().size() == 1
@@ -152,18 +160,14 @@ final class ModelBuilder {
         && test.getRightExpression() instanceof Select subquery) {
       addQuery(subquery, scope, true);
       scans.forEach(scan -> scan.valueColumns.clear());
-      outputs.clear();
-      outputs.add(new Output(Output.Form.EXISTS, List.of()));
-      return;
+      return List.of(new Output(Output.Form.EXISTS, List.of()));
     }
     addSources(
         select.getFromItem(), select.getJoins(), scope, returned ? Role.INNER : Role.SUBQUERY);
     scope.addFilter(select.getWhere());
+    List<Output> selectList = new ArrayList<>();
     for (SelectItem<?> item : select.getSelectItems()) {
-      List<Output> itemOutputs = SelectList.interpretItem(item.getExpression(), scope);
-      if (returned) {
-        outputs.addAll(itemOutputs);
-      }
+      selectList.addAll(SelectList.interpretItem(item.getExpression(), scope));
     }
     if (select.getGroupBy() != null) {
       scope.addOrdering(select.getGroupBy().getGroupByExpressionList());
@@ -179,5 +183,6 @@ final class ModelBuilder {
     }
     emptyIfNull(select.getOrderByElements())
         .forEach(element -> scope.addOrdering(element.getExpression()));
+    return selectList;
   }
 }

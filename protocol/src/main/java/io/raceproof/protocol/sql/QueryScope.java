@@ -91,6 +91,11 @@ final class QueryScope {
     addColumns(expression, scan -> scan.valueColumns);
   }
 
+  /** Returns the subquery's select list. */
+  List<StatementModel.Output> addSubquery(net.sf.jsqlparser.statement.select.Select subquery) {
+    return model.addQuery(subquery, this, false);
+  }
+
   /** Adds {@code alias.*}, or {@code *} if {@code alias} is empty. */
   List<ColumnReference> addAllColumns(String alias) {
     List<ScanBuilder> scans = findScans(alias);

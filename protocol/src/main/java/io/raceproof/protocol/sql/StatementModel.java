@@ -35,8 +35,7 @@ public record StatementModel(
   }
 
   public boolean isAggregate() {
-    return outputs.stream()
-        .anyMatch(output -> output.form != Output.Form.COLUMN && output.form != Output.Form.OTHER);
+    return outputs.stream().anyMatch(Output::isAggregate);
   }
 
   public boolean assignsColumn(String column) {
@@ -111,11 +110,23 @@ public record StatementModel(
   /**
    * One item of a select list.
    *
-   * @param columns the column, or the factors of a product inside SUM
+   * @param columns the column, the terms of a balance, or the factors of a product inside SUM. A
+   *     COUNT names its scan's column, or {@code *}
+   * @param assumptions the values with which a row takes the CASE branch that holds {@code columns}
    */
-  public record Output(Form form, List<ColumnReference> columns) {
+  public record Output(Form form, List<ColumnReference> columns, List<Assignment> assumptions) {
+    public Output(Form form, List<ColumnReference> columns) {
+      this(form, columns, List.of());
+    }
+
+    public boolean isAggregate() {
+      return form != Form.COLUMN && form != Form.BALANCE && form != Form.OTHER;
+    }
+
     public enum Form {
       COLUMN,
+      /** A column from which others are subtracted. */
+      BALANCE,
       COUNT,
       SUM,
       /** MIN, MAX or AVG: a single row with that value gives the same result. */

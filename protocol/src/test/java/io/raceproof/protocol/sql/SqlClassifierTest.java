@@ -73,7 +73,7 @@ class SqlClassifierTest {
     assertThat(classify(Kind.EXECUTE, sql, ONE_ROW)).isEmpty();
     assertThat(classify(Kind.COMMIT, sql, ONE_ROW)).containsExactly("WRITE stock:id=7");
     assertThat(classify(Kind.ROLLBACK, sql, ONE_ROW)).containsExactly("FAILED_CLAIM stock:id=7");
-    assertThat(classify(Kind.EXECUTE, sql, SqlResult.ofError("40001")))
+    assertThat(classify(Kind.COMMIT, sql, SqlResult.ofError("40001")))
         .containsExactly("FAILED_CLAIM stock:id=7");
   }
 

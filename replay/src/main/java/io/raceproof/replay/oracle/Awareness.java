@@ -128,7 +128,7 @@ final class Awareness {
 
   private static Set<String> collectCommands(MaskedRun run, int actor) {
     return run.streamWrites(actor)
-        .filter(StepAccess::isOverwrite)
+        .filter(write -> write.isOverwrite() || InsertedRows.isInsert(write))
         .map(run::maskCommand)
         .collect(Collectors.toSet());
   }

@@ -3,6 +3,7 @@ package io.raceproof.replay.oracle;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.run.StoredValue;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -36,18 +37,20 @@ final class InsertedRows {
     if (isGuarded(run, insert, table)) {
       return true;
     }
-    List<String> columns =
-        run.finalState().findValue(insert.getResource()).stream()
-            .flatMap(row -> row.elements().stream())
-            .map(cell -> cell.name().toUtf8())
-            .toList();
+    List<StoredValue.Element> cells =
+        run.finalState()
+            .findValue(insert.getResource())
+            .map(StoredValue::elements)
+            .orElse(List.of());
     return !LOG_TABLE.matcher(table).find()
-        && (columns.stream()
+        && (cells.stream()
+                .map(cell -> cell.name().toUtf8())
                 .anyMatch(
                     column ->
                         AMOUNT_COLUMN.matcher(column).find()
                             || isReadInFleet.test(table + ":" + column + "=0"))
-            || isKeyReturned(run, insert));
+            || cells.stream()
+                .anyMatch(cell -> isReturnedId(run, insert.getActor(), cell.value().toUtf8())));
   }
 
   /**
@@ -86,12 +89,10 @@ final class InsertedRows {
                                 && access.resource().overlaps(read.getResource())));
   }
 
-  private static boolean isKeyReturned(MaskedRun run, StepAccess insert) {
-    return run.listAnswers(insert.getActor()).stream()
+  private static boolean isReturnedId(MaskedRun run, int actor, String value) {
+    return run.listAnswers(actor).stream()
         .flatMap(answer -> Responses.decodeResponse(answer).stream())
         .map(response -> Text.decodeBytes(response.body().content()))
-        .anyMatch(
-            body ->
-                run.mask().findGeneratedIds(insert.getName()).stream().anyMatch(body::contains));
+        .anyMatch(body -> run.mask().findGeneratedIds(value).stream().anyMatch(body::contains));
   }
 }

@@ -147,7 +147,16 @@ final class LostUpdateRule implements HarmRule {
             .findRunAfter(writer, reader)
             .filter(
                 run ->
-                    run.streamWrites(writer).anyMatch(overwrite.lost::overlaps)
+                    run.streamWrites(writer)
+                            .anyMatch(
+                                write ->
+                                    run.mask()
+                                        .maskResource(write.getResource())
+                                        .overlaps(
+                                            comparison
+                                                .suspect()
+                                                .mask()
+                                                .maskResource(overwrite.lost.getResource())))
                         && comparison
                             .streamBusinessDifferences(comparison.suspect(), run)
                             .anyMatch(overwritten))

@@ -92,10 +92,10 @@ abstract class RecordingContract extends SqlFixture {
             });
     assertThat(commands.stream().map(SqlFixture::describeAccesses))
         .containsExactly(
-            List.of("FAILED_CLAIM stock:id=99"),
+            List.of(),
             List.of(),
             List.of("FAILED_CLAIM stock:id=8"),
-            List.of("WRITE stock:id=7"));
+            List.of("WRITE stock:id=7", "FAILED_CLAIM stock:id=99"));
   }
 
   @Test

@@ -25,7 +25,7 @@ final class Transaction {
   }
 
   void addExecution(Execution execution) {
-    if (!execution.model().kind().isWrite() || !execution.result().hasAffectedRows()) {
+    if (!execution.model().kind().isWrite()) {
       return;
     }
     if (writes.size() < MAX_STATEMENT_COUNT) {

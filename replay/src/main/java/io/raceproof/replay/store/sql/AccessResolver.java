@@ -43,7 +43,7 @@ final class AccessResolver {
 
   private final Map<Table, List<Row>> unattributedRows = new HashMap<>();
 
-  /** The rows that the run has inserted so far, and later deletes. */
+  /** The rows that the run inserted and deleted. */
   private final Map<Table, List<Row>> transientRows = new HashMap<>();
 
   private final Set<Table> rewrittenTables = new HashSet<>();
@@ -80,12 +80,20 @@ final class AccessResolver {
     Function<BoundStatement, Set<Access>> getAccesses =
         statement ->
             accesses.computeIfAbsent(statement.event().getId(), unused -> new LinkedHashSet<>());
-    for (BoundStatement statement : run) {
+    // Inserts come first, so that every other statement knows the transient rows.
+    for (BoundStatement statement :
+        run.stream()
+            .sorted(Comparator.comparing(each -> !each.getModel().kind().isInsert()))
+            .toList()) {
       for (BoundScan scan : statement.scans()) {
         Set<Access> own = getAccesses.apply(statement);
         if (scan.scan().role() == TableScan.Role.TARGET) {
           if (statement.execution().isSettledBy(statement.requestKind())) {
             addWrites(statement, own);
+          } else if (!statement.getModel().kind().isInsert() && !isUniqueLookup(scan)) {
+            // The statement selects its rows now, although its writes wait for the commit.
+            own.add(
+                createAccess(scan.table().formatPredicateKey(getPredicate(scan)), AccessType.READ));
           }
         } else if (statement.requestKind().executesStatements()
             && !statement.getResult().isError()) {
@@ -104,7 +112,7 @@ final class AccessResolver {
     TableChange change = getChange(table);
     ValueSummary value = SqlClassifier.summarizeResult(result);
     List<String> rowKeys =
-        Stream.concat(change.streamChangedVersions(), change.before().stream())
+        Stream.concat(streamChangedRows(table), change.before().stream())
             .filter(scan::identifies)
             .map(table::formatRowKey)
             .distinct()
@@ -152,11 +160,10 @@ final class AccessResolver {
       write.listInsertedRows().forEach(row -> addInsert(write, row, type, accesses));
     } else {
       listTargetKeys(write, type).forEach(key -> addRowWrite(write, key, type, accesses));
-      Row predicate = getPredicate(write.getTarget());
-      Table table = write.getTarget().table();
-      if (table.uniqueKeys().stream().noneMatch(predicate::hasValues)) {
+      BoundScan target = write.getTarget();
+      if (!isUniqueLookup(target)) {
         // The statement also changes whichever matching rows another request inserts first.
-        addRowWrite(write, table.formatPredicateKey(predicate), type, accesses);
+        addRowWrite(write, target.table().formatPredicateKey(getPredicate(target)), type, accesses);
       }
     }
   }
@@ -166,9 +173,7 @@ final class AccessResolver {
     Table table = target.table();
     TableChange change = getChange(table);
     List<String> changedKeys =
-        Stream.concat(
-                change.streamChangedVersions(),
-                transientRows.getOrDefault(table, List.of()).stream())
+        streamChangedRows(table)
             .filter(target::identifies)
             .map(table::formatRowKey)
             .distinct()
@@ -264,6 +269,10 @@ final class AccessResolver {
                     column -> column, column -> SqlValue.ofNumber(GeneratedKeys.roundUp(0)))));
   }
 
+  private static boolean isUniqueLookup(BoundScan scan) {
+    return scan.table().uniqueKeys().stream().anyMatch(scan.getEqualities()::hasValues);
+  }
+
   private static Row getPredicate(BoundScan scan) {
     return scan.getEqualities()
         .selectColumns(scan.listLookups().stream().map(Condition::column).toList());
@@ -273,6 +282,12 @@ final class AccessResolver {
     return other.cells().keySet().stream()
         .filter(column -> row.getValue(column).isSameAs(other.getValue(column)))
         .count();
+  }
+
+  private Stream<Row> streamChangedRows(Table table) {
+    return Stream.concat(
+        getChange(table).streamChangedVersions(),
+        transientRows.getOrDefault(table, List.of()).stream());
   }
 
   private TableChange getChange(Table table) {

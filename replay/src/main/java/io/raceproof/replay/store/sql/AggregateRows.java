@@ -1,6 +1,7 @@
 package io.raceproof.replay.store.sql;
 
 import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.StatementModel;
 import io.raceproof.protocol.sql.StatementModel.ColumnReference;
 import io.raceproof.protocol.sql.StatementModel.Output;
 import io.raceproof.protocol.sql.StatementModel.Output.Form;
@@ -31,41 +32,55 @@ final class AggregateRows {
   /** The scan that has one row for each aggregated row. */
   private final int scanIndex;
 
-  private AggregateRows(RecordedState state, BoundStatement query, List<SqlValue> values) {
+  private AggregateRows(
+      RecordedState state, BoundStatement query, List<SqlValue> values, int scanIndex) {
     this.state = state;
     this.query = query;
     this.values = values;
-    outputs = query.resolveOutputs();
-    groupCells = SeedDerivation.splitResultRow(query, outputs, values);
-    scanIndex =
-        outputs.stream()
-            .filter(output -> output.form() != Form.COLUMN)
-            .flatMap(output -> output.columns().stream())
-            .mapToInt(ColumnReference::scanIndex)
-            .findFirst()
-            .orElseGet(
-                () ->
-                    IntStream.range(0, query.scans().size())
-                        .filter(index -> isInner(index) && !isJoinedByKey(index))
-                        .findFirst()
-                        .orElse(0));
+    this.scanIndex = scanIndex;
+    groupCells = SeedDerivation.splitResultRow(query, query.resolveOutputs(), values);
+    outputs =
+        query.resolveOutputs().stream()
+            .map(
+                output ->
+                    output.isAggregate() && findScanIndex(query, output) == scanIndex
+                        ? output
+                        : new Output(Form.OTHER, List.of()))
+            .toList();
   }
 
   static void addMissingRows(RecordedState state, BoundStatement query) {
-    boolean complete = query.isResultComplete();
-    if (!state.hasObserved(query)) {
-      for (List<SqlValue> values : query.getResult().rows()) {
-        complete &= new AggregateRows(state, query, values).addRows();
-      }
-      state.addScans(query, complete);
+    if (state.hasObserved(query)) {
+      return;
     }
+    boolean complete = query.isResultComplete();
+    for (int scanIndex :
+        query.resolveOutputs().stream()
+            .filter(Output::isAggregate)
+            .map(output -> findScanIndex(query, output))
+            .distinct()
+            .toList()) {
+      for (List<SqlValue> values : query.getResult().rows()) {
+        complete &= new AggregateRows(state, query, values, scanIndex).addRows();
+      }
+    }
+    state.addScans(query, complete);
+  }
+
+  private static int findScanIndex(BoundStatement query, Output aggregate) {
+    return aggregate.columns().isEmpty()
+        ? IntStream.range(0, query.scans().size())
+            .filter(index -> isInner(query, index) && !isJoinedByKey(query, index))
+            .findFirst()
+            .orElse(0)
+        : aggregate.columns().get(0).scanIndex();
   }
 
   /** Returns whether the number of rows is known. */
   private boolean addRows() {
     BoundScan scan = query.scans().get(scanIndex);
-    if (scan.scan().role() == TableScan.Role.SUBQUERY) {
-      return false;
+    if (!isInner(query, scanIndex)) {
+      observeOtherRows();
     }
     List<RowHistory> members =
         state
@@ -102,7 +117,14 @@ final class AggregateRows {
         holder = Optional.of(addMember());
         members.add(holder.get());
       }
-      holder.ifPresent(row -> row.addPlaceholders(missing));
+      Row assumed =
+          new Row(
+              outputs.get(index).assumptions().stream()
+                  .collect(
+                      Collectors.toMap(
+                          StatementModel.Assignment::column,
+                          assumption -> assumption.operand().getValue(scan.statement()))));
+      holder.ifPresent(row -> row.addPlaceholders(missing.withDefaults(assumed)));
       Row neutral =
           createCells(
               outputs.get(index),
@@ -142,7 +164,7 @@ final class AggregateRows {
   /** Gives {@code value} to the output's last column, and 1 to the other factors of a product. */
   private static Row createCells(Output output, SqlValue value) {
     Map<String, SqlValue> cells = new HashMap<>();
-    List<ColumnReference> columns = output.form() == Form.COLUMN ? List.of() : output.columns();
+    List<ColumnReference> columns = output.form() == Form.COUNT ? List.of() : output.columns();
     columns.forEach(
         column ->
             cells.put(
@@ -166,28 +188,34 @@ final class AggregateRows {
             .findFirst()
             .orElseGet(() -> state.addRow(scan.table(), cells, query));
     member.addPlaceholders(placeholders);
-    Map<Integer, RowHistory> joined = new HashMap<>(Map.of(scanIndex, member));
+    Map<Integer, RowHistory> joined = observeOtherRows();
+    joined.put(scanIndex, member);
+    state.linkRows(query, joined);
+    return member;
+  }
+
+  private Map<Integer, RowHistory> observeOtherRows() {
+    Map<Integer, RowHistory> rows = new HashMap<>();
     IntStream.range(0, groupCells.size())
-        .filter(index -> index != scanIndex && isInner(index))
+        .filter(index -> index != scanIndex && isInner(query, index))
         .forEach(
             index ->
-                joined.put(
+                rows.put(
                     index,
                     state.observeRow(
                         query.scans().get(index), groupCells.get(index), query, List.of())));
-    state.linkRows(query, joined);
-    return member;
+    return rows;
   }
 
   private Row getCells(RowHistory row) {
     return row.applyWrites(row.getSeedRow(), query);
   }
 
-  private boolean isInner(int index) {
+  private static boolean isInner(BoundStatement query, int index) {
     return query.scans().get(index).scan().role() == TableScan.Role.INNER;
   }
 
-  private boolean isJoinedByKey(int index) {
+  private static boolean isJoinedByKey(BoundStatement query, int index) {
     return query.getModel().joins().stream()
         .flatMap(join -> Stream.of(join.left(), join.right()))
         .anyMatch(

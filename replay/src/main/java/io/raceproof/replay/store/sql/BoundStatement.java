@@ -152,36 +152,44 @@ record BoundStatement(
                 label ->
                     outputs.add(
                         resolveOutput(
-                            Output.Form.COLUMN, List.of(new ColumnReference(scanIndex, label)))));
+                            new Output(
+                                Output.Form.COLUMN,
+                                List.of(new ColumnReference(scanIndex, label))))));
       } else {
-        outputs.add(resolveOutput(output.form(), output.columns()));
+        outputs.add(resolveOutput(output));
       }
     }
     return outputs.size() == labels.size()
         ? outputs
         : labels.stream()
             .map(
-                label -> resolveOutput(Output.Form.COLUMN, List.of(new ColumnReference(-1, label))))
+                label ->
+                    resolveOutput(
+                        new Output(Output.Form.COLUMN, List.of(new ColumnReference(-1, label)))))
             .toList();
   }
 
-  private Output resolveOutput(Output.Form form, List<ColumnReference> columns) {
+  private Output resolveOutput(Output output) {
     List<ColumnReference> resolved =
-        columns.stream()
+        output.columns().stream()
             .flatMap(
                 column ->
                     IntStream.range(0, scans.size())
-                        .filter(
-                            index ->
-                                (column.scanIndex() < 0 || column.scanIndex() == index)
-                                    && scans.get(index).scan().role() != TableScan.Role.SUBQUERY
-                                    && scans.get(index).table().hasColumn(column.name()))
+                        .filter(index -> belongsToScan(column, index))
                         .limit(1)
                         .mapToObj(index -> new ColumnReference(index, column.name())))
             .toList();
-    return resolved.size() == columns.size()
-        ? new Output(form, resolved)
+    return resolved.size() == output.columns().size()
+        ? new Output(output.form(), resolved, output.assumptions())
         : new Output(Output.Form.OTHER, List.of());
+  }
+
+  private boolean belongsToScan(ColumnReference column, int scanIndex) {
+    BoundScan scan = scans.get(scanIndex);
+    return (column.scanIndex() < 0
+            ? scan.scan().role() != TableScan.Role.SUBQUERY
+            : column.scanIndex() == scanIndex)
+        && (column.name().equals(TableScan.ALL_COLUMNS) || scan.table().hasColumn(column.name()));
   }
 
   private String resolveInsertColumn(String label) {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.sql.JdbcValues;
 import io.raceproof.protocol.sql.SqlKeys;
 import io.raceproof.protocol.sql.SqlStatement;
 import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.sql.StatementModel;
 import io.raceproof.protocol.sql.StatementModel.Assignment;
 import java.math.BigDecimal;
 import java.sql.Types;
@@ -51,6 +52,10 @@ final class Placeholders {
                         .allMatch(condition -> condition.acceptsValue(value, scan.statement())))
             .findFirst()
             .ifPresent(value -> cells.put(column.name(), value));
+      } else if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
+          && scan.scan().filterColumns().contains(column.name())
+          && column.typeName().matches("date.*|timestamp.*")) {
+        cells.put(column.name(), createValue(column, 0));
       } else if (!scan.scan().exact()
           && scan.scan().filterColumns().contains(column.name())
           && statement.getModel().kind().isWrite()

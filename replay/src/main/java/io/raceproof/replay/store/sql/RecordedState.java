@@ -20,6 +20,7 @@ final class RecordedState {
   private final List<BoundScan> observedScans = new ArrayList<>();
   private final List<BoundScan> completeScans = new ArrayList<>();
   private final List<BoundStatement> observedStatements = new ArrayList<>();
+  private final List<BoundStatement> replayedStatements = new ArrayList<>();
   private int lastSerialNumber;
 
   RecordedState(Timeline timeline) {
@@ -66,6 +67,20 @@ final class RecordedState {
                     && IntStream.range(0, query.scans().size())
                         .allMatch(
                             index -> earlier.scans().get(index).covers(query.scans().get(index))));
+  }
+
+  void addReplayedStatement(BoundStatement statement) {
+    replayedStatements.add(statement);
+  }
+
+  /** Returns the first replayed statement on any table of {@code query}. */
+  Optional<BoundStatement> findFirstStatement(BoundStatement query) {
+    List<Table> tables = query.scans().stream().map(BoundScan::table).toList();
+    return replayedStatements.stream()
+        .filter(
+            statement ->
+                statement.scans().stream().map(BoundScan::table).anyMatch(tables::contains))
+        .findFirst();
   }
 
   int allocateSerialNumber() {

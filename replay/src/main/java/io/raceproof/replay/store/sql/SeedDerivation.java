@@ -9,6 +9,7 @@ import io.raceproof.protocol.sql.StatementModel.JoinCondition;
 import io.raceproof.protocol.sql.StatementModel.Kind;
 import io.raceproof.protocol.sql.StatementModel.Output;
 import io.raceproof.protocol.sql.TableScan.Role;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ final class SeedDerivation {
         context.add(statement);
       } else if (statement.requestKind().executesStatements()) {
         context = later;
+        derivation.state.addReplayedStatement(statement);
         derivation.observeStatement(statement);
       }
     }
@@ -161,9 +163,34 @@ final class SeedDerivation {
         }
       }
       state.linkRows(query, joined);
+      for (int index = 0; index < values.size(); index++) {
+        if (outputs.get(index).form() == Output.Form.BALANCE) {
+          observeBalance(outputs.get(index).columns(), values.get(index), joined);
+        }
+      }
       selected.addAll(joined.values());
     }
     state.addScans(query, query.isResultComplete());
+  }
+
+  /**
+   * Chooses the unknown ones of {@code terms} so that the first, less the others, is {@code
+   * balance}.
+   */
+  private static void observeBalance(
+      List<ColumnReference> terms, SqlValue balance, Map<Integer, RowHistory> rows) {
+    Optional<BigDecimal> minuend = balance.toNumber();
+    for (int index = terms.size() - 1; index >= 0 && minuend.isPresent(); index--) {
+      ColumnReference term = terms.get(index);
+      RowHistory row = rows.get(term.scanIndex());
+      if (row != null) {
+        row.addPlaceholders(
+            new Row(
+                Map.of(
+                    term.name(), SqlValue.ofNumber(index == 0 ? minuend.get() : BigDecimal.ZERO))));
+        minuend = row.getSeedRow().getValue(term.name()).toNumber().map(minuend.get()::add);
+      }
+    }
   }
 
   private void observeWrite(BoundStatement write) {

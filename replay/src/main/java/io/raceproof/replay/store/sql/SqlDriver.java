@@ -57,11 +57,9 @@ public final class SqlDriver implements StoreDriver {
     }
     List<SqlResult> results = SqlResult.decodeAll(operation.response());
     if (!SqlRequest.fromBytes(operation.request()).kind().executesStatements()) {
-      return results.stream()
-          .filter(SqlResult::isError)
-          .map(SqlResult::toString)
-          .findFirst()
-          .orElse("OK");
+      return !results.isEmpty() && results.stream().allMatch(SqlResult::isError)
+          ? results.get(0).toString()
+          : "OK";
     }
     return results.stream().map(SqlResult::toString).collect(Collectors.joining("; "));
   }

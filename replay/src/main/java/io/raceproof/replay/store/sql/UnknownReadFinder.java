@@ -35,6 +35,7 @@ final class UnknownReadFinder {
       if (statement.requestKind().executesStatements()) {
         checkServer(statement);
         checkSchema(statement);
+        checkFirstResult(statement);
         statement.listReadScans().forEach(scan -> checkScan(statement, scan));
         if (statement.getModel().kind().isWrite()
             && !statement.scans().isEmpty()
@@ -117,6 +118,53 @@ final class UnknownReadFinder {
     }
   }
 
+  /**
+   * The query from which the seed first learned of its tables must give its recorded result until
+   * the run changes them.
+   */
+  private void checkFirstResult(BoundStatement query) {
+    if (query.getModel().kind() != Kind.SELECT
+        || query.scans().stream().anyMatch(scan -> streamWrites(scan.table()).findAny().isPresent())
+        || query.getModel().traits().contains(StatementModel.Trait.LOCKING)) {
+      return;
+    }
+    state
+        .findFirstStatement(query)
+        .filter(
+            first ->
+                first.event().getId().equals(query.event().getId())
+                    && first.execution().statement().equals(query.execution().statement()))
+        .filter(
+            first ->
+                !first.getResult().truncated()
+                    && !describeWithoutTimes(first.getResult())
+                        .equals(describeWithoutTimes(query.getResult())))
+        .ifPresent(
+            first ->
+                addRead(
+                    query,
+                    "",
+                    "no rows derived from the recording give `"
+                        + query.execution().statement()
+                        + "` its recorded result",
+                    describeRemedy(query, "a dump with the rows that it reads")));
+  }
+
+  /** A query may return the server's clock. */
+  private static String describeWithoutTimes(SqlResult result) {
+    return result.rows().stream()
+        .map(
+            row ->
+                row.stream()
+                    .filter(cell -> cell.type() != SqlValue.Type.TIMESTAMP)
+                    .map(SqlValue::toKeyText)
+                    .toList()
+                    .toString())
+        .sorted()
+        .toList()
+        .toString();
+  }
+
   private void checkScan(BoundStatement statement, BoundScan scan) {
     List<BoundStatement> repetitions =
         streamRepetitions(statement)
@@ -142,6 +190,8 @@ final class UnknownReadFinder {
     boolean valuesReproduced =
         !repetitions.isEmpty()
             && (statement.getModel().isAggregate()
+                || statement.getModel().outputs().stream()
+                    .anyMatch(output -> output.form() == StatementModel.Output.Form.BALANCE)
                 || scan.scan().role() == TableScan.Role.SUBQUERY);
     findUnknownColumn(
             scan,
