@@ -28,17 +28,30 @@ final class JobSelector {
           Priority.NEW_CLASS,
           Priority.RERUN);
 
+  /** Starting this many JVMs holds a slot for longer than a new bug may wait. */
+  private static final int LARGE_JOB_PROCESS_COUNT = 16;
+
+  /** Limits the large jobs that run together, except for new anomalies. See journal/scale.md. */
+  private static final int SLOTS_PER_LARGE_JOB = 4;
+
   private int rotationIndex;
 
   private record RankedJob(Job job, long replayCount, long coldServiceCount) {}
 
-  Optional<Job> selectJob(ControllerState state, Set<Long> leasedJobIds, Set<String> warmServices) {
+  Optional<Job> selectJob(
+      ControllerState state, Set<Long> leasedJobIds, Set<String> warmServices, int slotCount) {
+    boolean admitsLargeJob =
+        leasedJobIds.stream()
+                .flatMap(id -> state.getJobs().findJob(id).stream())
+                .filter(JobSelector::isLarge)
+                .count()
+            < Math.max(1, slotCount / SLOTS_PER_LARGE_JOB);
     Map<Priority, List<Job>> waiting = new EnumMap<>(Priority.class);
     Map<String, Integer> runningCounts = new HashMap<>();
     for (Job job : state.getJobs().listJobs()) {
       if (leasedJobIds.contains(job.id())) {
         runningCounts.merge(job.groupId(), 1, Integer::sum);
-      } else {
+      } else if (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY) {
         waiting.computeIfAbsent(job.priority(), priority -> new ArrayList<>()).add(job);
       }
     }
@@ -61,6 +74,10 @@ final class JobSelector {
                 .thenComparingLong(RankedJob::coldServiceCount)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);
+  }
+
+  private static boolean isLarge(Job job) {
+    return job.processCount() >= LARGE_JOB_PROCESS_COUNT;
   }
 
   private Priority selectPriority(Set<Priority> available) {

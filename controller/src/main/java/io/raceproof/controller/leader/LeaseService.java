@@ -54,10 +54,12 @@ final class LeaseService implements ReplayQueue {
   @Override
   public @Nullable ReplayJob leaseJob(String workerId, Set<String> warmServices)
       throws IOException {
+    int slotCount = nodes.countSlots();
     Optional<Supplier<ReplayJob>> decoder =
         access.callLocked(
             state -> {
-              Job job = selector.selectJob(state, leases.keySet(), warmServices).orElse(null);
+              Job job =
+                  selector.selectJob(state, leases.keySet(), warmServices, slotCount).orElse(null);
               if (job == null) {
                 return Optional.empty();
               }

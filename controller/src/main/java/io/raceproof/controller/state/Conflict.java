@@ -20,9 +20,15 @@ import java.util.stream.Stream;
  * @param services the services of the conflicting accesses, then those of their root entries
  * @param lineageId hash of the sites without line numbers, equal across builds; 0 if unknown
  * @param buildId hash of the build digests of the conflicting accesses
+ * @param processCount the number of processes in the traces
  */
 public record Conflict(
-    String summary, List<String> resources, List<String> services, long lineageId, long buildId) {
+    String summary,
+    List<String> resources,
+    List<String> services,
+    long lineageId,
+    long buildId,
+    int processCount) {
   private static final int MAX_RESOURCES = 8;
 
   public static Conflict of(Candidate candidate) {
@@ -70,7 +76,13 @@ public record Conflict(
                 + events.stream().mapToLong(Conflict::hashLineage).sum();
     long buildId =
         events.stream().mapToLong(event -> Hashing.hashText(event.origin().buildDigest())).sum();
-    return new Conflict(summary, resources, services, lineageId, buildId);
+    long processCount =
+        candidate.traces().stream()
+            .flatMap(trace -> trace.events().stream())
+            .map(Event::origin)
+            .distinct()
+            .count();
+    return new Conflict(summary, resources, services, lineageId, buildId, (int) processCount);
   }
 
   private static long hashLineage(Event event) {

@@ -8,6 +8,7 @@ import java.util.List;
  * A replay that has no verdict yet. A candidate job's id is also the id of its blob.
  *
  * @param groupId the id of the signature or, for a {@link Priority#RERUN}, of the report
+ * @param processCount an estimate of the number of processes that the replay starts
  */
 public record Job(
     long id,
@@ -16,4 +17,5 @@ public record Job(
     Witness witness,
     WitnessClass witnessClass,
     List<String> services,
+    int processCount,
     Instant enqueuedAt) {}

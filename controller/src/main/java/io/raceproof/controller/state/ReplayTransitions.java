@@ -61,6 +61,7 @@ final class ReplayTransitions {
             witness,
             witnessClass,
             command.conflict().services(),
+            command.conflict().processCount(),
             command.at());
     blobs.writeBlob(BlobStore.Kind.CANDIDATE, job.id(), command.compressedCandidate().unwrap());
     jobs.addJob(job);
@@ -81,6 +82,7 @@ final class ReplayTransitions {
                 witness,
                 WitnessClass.of(witness),
                 proof.get().services(),
+                proof.get().services().size(),
                 command.at()));
       }
     }

@@ -56,7 +56,10 @@ public final class SignatureTable {
             () ->
                 new SignatureHistory(
                     new SignatureHistory.Identity(
-                        id, new Conflict("", List.of(), List.of(), 0, 0), Instant.EPOCH, false)));
+                        id,
+                        new Conflict("", List.of(), List.of(), 0, 0, 0),
+                        Instant.EPOCH,
+                        false)));
   }
 
   /** Stores the witness's signature if it is new, and makes it the most recent. */

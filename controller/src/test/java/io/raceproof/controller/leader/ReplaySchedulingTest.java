@@ -12,11 +12,13 @@ import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,37 @@ class ReplaySchedulingTest {
     leader.submitWitness(repeat);
     assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
         .contains(repeat);
+  }
+
+  @Test
+  void largeJobsLeaveSlotsForSmallJobsAndNewAnomalies() throws IOException {
+    submitLargeCandidate(createWitness(1, 1, Anomaly.NONE));
+    Witness waiting = createWitness(2, 1, Anomaly.NONE);
+    submitLargeCandidate(waiting);
+    ReplayJob running = leader.leaseJob();
+    assertThat(leader.leaseJob()).isNull();
+
+    Witness small = createWitness(3, 1, Anomaly.NONE);
+    leader.submitWitness(small);
+    assertThat(leaseWitness()).isEqualTo(small);
+
+    leader.completeJob(running, REFUTED);
+    assertThat(leader.leaseJob().candidate().witness()).isEqualTo(waiting);
+
+    Witness anomaly = createAnomaly(4);
+    submitLargeCandidate(anomaly);
+    assertThat(leaseWitness()).isEqualTo(anomaly);
+  }
+
+  private void submitLargeCandidate(Witness witness) throws IOException {
+    var traces =
+        IntStream.range(0, 20)
+            .mapToObj(index -> Samples.createCandidate(witness, "service-" + index, "build-1"))
+            .flatMap(candidate -> candidate.traces().stream())
+            .toList();
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(new Candidate(witness, traces, List.of(), List.of()));
   }
 
   @Test
