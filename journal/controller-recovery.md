@@ -48,6 +48,9 @@ outlasts the voter's whole restart on a lost disk. With three voters the quorum 
   reports. Ratis ignores votes from empty logs, but only if the candidate's commit index is set, which after a restart takes
   a snapshot. The test had none: we had assumed that Ratis takes one at shutdown, and it does so only with automatic snapshots
   enabled. They are enabled now, and the transport clears the field that Ratis checks.
+- **`RaftNodeTest` hung once**, for four minutes, and left no thread dump. 41 further runs under CPU contention did not repeat
+  it, so the cause is unknown. The only waits without a timeout are in Ratis's shutdown. Closing a replica now drains peer
+  requests first, and fails after a minute with the stack of the stuck thread.
 - Two defaults, found by reading the source: Ratis shuts down for good after a process pause of 60 s, and a leader that
   lost its majority waits 10 s before it stands again.
 

@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +44,8 @@ final class Replica implements Closeable {
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("raceproof".getBytes(UTF_8)));
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);
+  private static final int MAX_PEER_REQUESTS = 64;
 
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
@@ -49,6 +54,8 @@ final class Replica implements Closeable {
   private final StateMachineAdapter stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final Semaphore requestPermits = new Semaphore(MAX_PEER_REQUESTS);
+  private volatile boolean closing;
 
   Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
@@ -90,9 +97,16 @@ final class Replica implements Closeable {
   }
 
   byte[] handleRequest(PeerMethod method, byte[] request) throws IOException {
-    return method == PeerMethod.GET_VOTER_STATUS
-        ? Json.encodeValue(getStatus())
-        : rpc.handleRequest(server, method, request);
+    if (closing || !requestPermits.tryAcquire()) {
+      throw new IOException(server.getId() + " is closing or overloaded");
+    }
+    try {
+      return method == PeerMethod.GET_VOTER_STATUS
+          ? Json.encodeValue(getStatus())
+          : rpc.handleRequest(server, method, request);
+    } finally {
+      requestPermits.release();
+    }
   }
 
   boolean hasFailed() {
@@ -210,8 +224,32 @@ final class Replica implements Closeable {
     return voters.stream().map(Voter::toRaftPeer).toList();
   }
 
+  /**
+   * Lets peer requests finish first, and bounds Ratis's shutdown, whose own waits have no timeout.
+   */
   @Override
   public void close() throws IOException {
-    server.close();
+    closing = true;
+    FutureTask<Boolean> shutdown =
+        new FutureTask<>(
+            () -> {
+              boolean drained =
+                  requestPermits.tryAcquire(
+                      MAX_PEER_REQUESTS, REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+              server.close();
+              return drained;
+            });
+    Thread thread = new Thread(shutdown, "raft-shutdown");
+    thread.setDaemon(true);
+    thread.start();
+    try {
+      shutdown.get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(
+          server.getId() + " did not shut down: " + Arrays.toString(thread.getStackTrace()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during the Raft shutdown");
+    }
   }
 }

@@ -12,12 +12,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Concurrent, because most of the time passes in Ratis's shutdown delay. */
 @Execution(ExecutionMode.CONCURRENT)
+@Timeout(240)
 class RaftNodeTest {
   @TempDir Path directory;
   private RaftCluster cluster;

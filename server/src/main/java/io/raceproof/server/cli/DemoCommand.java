@@ -77,8 +77,7 @@ final class DemoCommand implements Callable<Integer> {
 
   private void runDemo(Path directory, LocalCluster cluster, ExitGuard guard) throws IOException {
     Terminal.printProgress("[1/5] starting three collectors and a sandbox worker in " + directory);
-    runFleet(guard, directory, "plan", "--demo");
-    Path configurationFile = directory.resolve("raceproof.json");
+    Path configurationFile = Files.writeString(directory.resolve("raceproof.json"), "{}");
     ClusterPlan plan =
         Stream.iterate(basePort, port -> port + ClusterPlan.PORT_COUNT)
             .map(port -> new ClusterPlan(configurationFile, 3, port, null, tuning.toArguments()))
@@ -86,6 +85,9 @@ final class DemoCommand implements Callable<Integer> {
             .findFirst()
             .orElseThrow();
     ClusterLayout layout = cluster.startNodes(plan);
+    // The fleet picks free ports, so the cluster must hold its own first. The nodes reload the new
+    // catalog.
+    runFleet(guard, directory, "plan", "--demo");
 
     Terminal.printProgress(
         "[2/5] sending "
