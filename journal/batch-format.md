@@ -28,7 +28,7 @@ the emitter's own thread, on a heavily loaded machine.
 | Dictionaries that span batches | Not built. The 5,000-event row suggests a gain of about 5 bytes at peak. A lost or expired batch would make later ones unreadable, and failover would have to resend the dictionary |
 | Accesses only inside the payload | Not built. It saves up to 12 bytes, but collectors would decompress 265 bytes per event to read 12 |
 | Ids inline at first use, in each section | The first version. It stored a trace id twice, and routing an access meant decoding it. Replaced by shared tables and length-prefixed accesses |
-| Lookup by the trace id table alone | Exact, but 8 bytes of collector memory per id, with no message ids. The blocked Bloom filter takes 3, and its test bounds false positives at 1 in 10,000 |
+| Lookup by the trace id table alone | Exact, but 8 bytes of collector memory per id, with no message ids. The blocked Bloom filter takes 3, and its test bounded false positives at 1 in 10,000. Version 2 chose the table after all: see collector-performance.md |
 
 ## Guards
 

@@ -23,7 +23,7 @@ final class SiteProfiles {
   /** Sites with unbounded patterns may fill the usage table only up to this size. */
   private static final int MAX_UNBOUNDED_PATTERN_COUNT = 1 << 10;
 
-  private static final int CACHE_SIZE = 1 << 12;
+  private static final int CACHE_SIZE = 1 << 14;
 
   // A direct-mapped cache, because each conflict looks up its sites several times.
   private final long[] cachedSiteIds = new long[CACHE_SIZE];

@@ -45,7 +45,7 @@ public final class BatchCycle {
     this.phaseMicros = phaseMicros;
     this.storeHash = Hashing.hashText(origin.service());
     for (Batch batch : batches) {
-      BatchSections sections = batch.readSections();
+      BatchSections sections = batch.sections();
       Map<Long, Long> patternIds = new HashMap<>();
       batch.readAccesses(access -> patternIds.put(access.keyHash(), access.patternId()));
       BitSet sharedKeyIndexes = new BitSet();
@@ -90,12 +90,13 @@ public final class BatchCycle {
     return new BatchSections(
             cycleStartMicros + sections.baseMicros(),
             traceIds,
+            sections.messageIds(),
             keyHashes,
             sections.sites(),
             sections.accesses(),
             sections.payloadLength(),
             sections.payload())
-        .encodeBatch(createHeader(stamp), new long[0], scratch);
+        .encodeBatch(createHeader(stamp), scratch);
   }
 
   private BatchHeader createHeader(Stamp stamp) {

@@ -97,7 +97,7 @@ final class CandidateAssembler {
     lookups.startLookup(
         keys,
         result -> {
-          job.assembly.addResult(keys, result);
+          job.assembly.addResult(result);
           handleResult(job, view, Stream.concat(searched.stream(), keys.stream()).toList(), result);
         },
         () -> job.busy = false);

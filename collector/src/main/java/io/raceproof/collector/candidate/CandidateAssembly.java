@@ -12,11 +12,9 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.PatternUsage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * the collector's thread.
  */
 final class CandidateAssembly {
-  /** How far before the witness a trace of unknown age is searched first. */
-  private static final long LOOKBACK_MICROS = 3_000_000;
 
   /** How long a delivery, an abandoned callee or a related trace is waited for. None may exist. */
   private static final long OPTIONAL_TIMEOUT_MICROS = 5_000_000;
@@ -37,7 +33,7 @@ final class CandidateAssembly {
   private final WitnessOffer offer;
   private final CollectorSettings settings;
   private final TraceClosure closure;
-  private final Map<Long, Long> searchedFromMicros = new HashMap<>();
+
   private final Set<Long> wholeTraceIds = new HashSet<>();
   private final Set<MissingEvidence> lookupEvidence = new LinkedHashSet<>();
 
@@ -64,28 +60,19 @@ final class CandidateAssembly {
     Stream.concat(closure.listRequiredTraces().stream(), closure.listRelatedTraces().stream())
         .filter(trace -> !wholeTraceIds.contains(trace.traceId()))
         .forEach(
-            trace -> {
-              long nearMicros = offer.witness().startMicros();
-              long fromMicros =
-                  trace.events().isEmpty()
-                      ? widenSearch(trace.traceId(), nearMicros)
-                      : TraceCompleteness.getStartMicros(trace);
-              keys.add(
-                  new LookupKey(LookupKey.Kind.TRACE, trace.traceId(), fromMicros, nearMicros));
-            });
+            trace ->
+                keys.add(
+                    new LookupKey(
+                        LookupKey.Kind.TRACE, trace.traceId(), 0, offer.witness().startMicros())));
     for (TraceClosure.Link link : closure.getLinks()) {
       long nearMicros = link.event().position().startMicros();
-      long fromMicros =
-          link.isDelivery() && !link.resolved()
-              ? widenSearch(link.messageId(), nearMicros)
-              : nearMicros;
+      long fromMicros = link.isDelivery() && !link.resolved() ? 0 : nearMicros;
       keys.add(new LookupKey(LookupKey.Kind.MESSAGE, link.messageId(), fromMicros, nearMicros));
     }
     return keys;
   }
 
-  void addResult(List<LookupKey> keys, LookupResult result) {
-    keys.forEach(key -> searchedFromMicros.merge(key.id(), key.fromMicros(), Math::min));
+  void addResult(LookupResult result) {
     lookupEvidence.addAll(result.missingEvidence());
     closure.addEvents(result.events());
   }
@@ -199,13 +186,5 @@ final class CandidateAssembly {
 
   private static boolean isRecent(long micros, WindowView view) {
     return view.coverage().throughMicros() < micros + OPTIONAL_TIMEOUT_MICROS;
-  }
-
-  /**
-   * Returns where to search for an id that was not found: first near the witness, then the whole
-   * log.
-   */
-  private long widenSearch(long id, long nearMicros) {
-    return searchedFromMicros.containsKey(id) ? 0 : nearMicros - LOOKBACK_MICROS;
   }
 }

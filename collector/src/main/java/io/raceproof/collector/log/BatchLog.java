@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,23 +113,22 @@ public final class BatchLog {
     }
   }
 
-  /** Returns the entries created at or after {@code fromMicros} that {@code filter} accepts. */
-  public List<LogEntry> listEntries(long fromMicros, Predicate<LogEntry> filter) {
+  /**
+   * Returns the entries created at or after {@code fromMicros} that hold the trace id or message id
+   * {@code id}.
+   */
+  public Stream<LogEntry> findEntries(long id, long fromMicros) {
     List<LogEntry> entries = new ArrayList<>();
     for (Segment segment : segments) {
       if (segment.lastCreatedMicros >= fromMicros) {
-        for (LogEntry entry : segment.entries) {
-          if (entry.getCreatedMicros() >= fromMicros && filter.test(entry)) {
-            entries.add(entry);
-          }
-        }
+        segment.ids.findEntries(id, index -> entries.add(segment.entries.get(index)));
       }
     }
-    return entries;
+    return entries.stream().filter(entry -> entry.getCreatedMicros() >= fromMicros);
   }
 
   public List<LogEntry> listEntries(Predicate<LogEntry> filter) {
-    return listEntries(Long.MIN_VALUE, filter);
+    return segments.stream().flatMap(segment -> segment.entries.stream()).filter(filter).toList();
   }
 
   /** Deletes the segments whose batches were all received before {@code micros}. */

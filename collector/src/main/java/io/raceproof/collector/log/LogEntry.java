@@ -2,7 +2,6 @@ package io.raceproof.collector.log;
 
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchId;
-import io.raceproof.protocol.batch.LookupFilter;
 
 /**
  * The index entry of one durable copy of a batch. The location is immutable and may be read by any
@@ -19,7 +18,7 @@ public final class LogEntry {
   private final BatchId batchId;
   private final long createdMicros;
   private final int eventCount;
-  private final LookupFilter filter;
+
   private boolean owned;
   private boolean deleted;
   private long partnerIncarnation = NO_PARTNER;
@@ -33,7 +32,6 @@ public final class LogEntry {
     this.batchId = batch.header().id();
     this.createdMicros = batch.header().createdMicros();
     this.eventCount = batch.header().eventCount();
-    this.filter = batch.filter();
   }
 
   public BatchId getBatchId() {
@@ -54,11 +52,6 @@ public final class LogEntry {
 
   public long getCreatedMicros() {
     return createdMicros;
-  }
-
-  /** Whether the batch may hold an event with the trace id or message id {@code id}. */
-  public boolean mayContain(long id) {
-    return filter.mayContain(id);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 final class Segment {
   final long id;
   final List<LogEntry> entries = new ArrayList<>();
+  final IdIndex ids = new IdIndex();
   int length;
   long lastReceivedMicros;
   long lastCreatedMicros;
@@ -18,6 +19,8 @@ final class Segment {
 
   LogEntry addEntry(int offset, LogRecord record, Batch batch) {
     LogEntry entry = new LogEntry(id, offset, record, batch);
+    ids.addIds(batch.sections().traceIds(), entries.size());
+    ids.addIds(batch.sections().messageIds(), entries.size());
     entries.add(entry);
     lastReceivedMicros = Math.max(lastReceivedMicros, entry.getReceivedMicros());
     lastCreatedMicros = Math.max(lastCreatedMicros, entry.getCreatedMicros());

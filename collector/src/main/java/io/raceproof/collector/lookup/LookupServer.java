@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers lookups from the log: the in-memory filters select batches, and a worker decompresses
+ * Answers lookups from the log: the in-memory index selects batches, and a worker decompresses
  * them. Confined to the collector's thread.
  */
 public final class LookupServer {
@@ -61,12 +61,12 @@ public final class LookupServer {
     List<BatchId> unread = new ArrayList<>();
     for (LookupKey key : request.keys()) {
       List<LogEntry> matches =
-          log.listEntries(
-              key.fromMicros(),
-              entry ->
-                  (entry.isOwned() || request.includeReplicas()) && entry.mayContain(key.id()));
-      matches.sort(
-          Comparator.comparingLong(entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())));
+          log.findEntries(key.id(), key.fromMicros())
+              .filter(entry -> entry.isOwned() || request.includeReplicas())
+              .sorted(
+                  Comparator.comparingLong(
+                      entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
+              .toList();
       if (key.kind() == LookupKey.Kind.TRACE) {
         matches.stream().limit(MAX_TRACE_BATCH_COUNT).forEach(entries::add);
         matches.stream()

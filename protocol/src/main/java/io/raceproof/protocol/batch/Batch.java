@@ -20,16 +20,16 @@ import java.util.zip.CRC32C;
  * 0  format version
  * 1  CRC32C of everything from offset 5 (int32)
  * 5  header
- *    filter section
+ *
  *    base time (int64)
- *    trace id table, key hash table, site list
+ *    trace id table, message id table, key hash table, site list
  *    access section
  *    decompressed payload length (varint)
  *    payload section: one zstd frame of the events' metadata section and their content
  * </pre>
  */
 public final class Batch {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** The limit on a batch, and on its decompressed payload. */
   public static final int MAX_BYTES = 8 << 20;
@@ -39,8 +39,7 @@ public final class Batch {
 
   private final Bytes bytes;
   private final BatchHeader header;
-  private final LookupFilter filter;
-  private final int sectionsOffset;
+  private final BatchSections sections;
 
   private Batch(Bytes bytes) {
     this.bytes = bytes;
@@ -54,11 +53,10 @@ public final class Batch {
       throw new FormatException("batch of " + bytes.length() + " bytes fails its checksum");
     }
     header = BatchHeaderCodec.readHeader(reader);
-    filter = new LookupFilter(reader.readBytes());
-    sectionsOffset = reader.position();
+    sections = BatchSections.readFrom(reader, bytes.unwrap());
   }
 
-  /** Verifies the checksum and reads the header and filter, or throws {@link FormatException}. */
+  /** Verifies the checksum and reads the header and tables, or throws {@link FormatException}. */
   public static Batch decode(Bytes bytes) {
     return new Batch(bytes);
   }
@@ -77,26 +75,19 @@ public final class Batch {
     return header;
   }
 
-  public LookupFilter filter() {
-    return filter;
-  }
-
-  /** Reads the tables, or throws {@link FormatException}. */
-  public BatchSections readSections() {
-    return BatchSections.readFrom(
-        new ByteReader(bytes.unwrap(), sectionsOffset, bytes.length() - sectionsOffset),
-        bytes.unwrap());
+  public BatchSections sections() {
+    return sections;
   }
 
   public void readAccesses(Consumer<AccessRecord> consumer) {
-    for (AccessCursor cursor = new AccessCursor(readSections()); cursor.moveToNext(); ) {
+    for (AccessCursor cursor = new AccessCursor(sections); cursor.moveToNext(); ) {
       consumer.accept(cursor.decodeAccess());
     }
   }
 
   /** Decompresses the payload, which only a trace lookup needs. */
   public List<Event> decodeEvents() {
-    BatchSections sections = readSections();
+
     long[] traceIds = sections.traceIds();
     ByteReader content =
         new ByteReader(decompressPayload(sections.payload(), sections.payloadLength()));

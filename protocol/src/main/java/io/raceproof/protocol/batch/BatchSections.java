@@ -4,9 +4,7 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * The parts of a {@link Batch} after its header. Times and ids lie outside the encoded sections, so
@@ -23,6 +21,7 @@ import java.util.stream.LongStream;
 public record BatchSections(
     long baseMicros,
     long[] traceIds,
+    long[] messageIds,
     long[] keyHashes,
     List<AccessSite> sites,
     ByteBuffer accesses,
@@ -34,24 +33,23 @@ public record BatchSections(
         reader.readLong(),
         readIds(reader),
         readIds(reader),
+        readIds(reader),
         reader.readList(() -> AccessSite.readFrom(reader)),
         readSlice(reader, array),
         reader.readVarInt(),
         readSlice(reader, array));
   }
 
-  /** Returns the whole batch. Its filter holds the trace ids and {@code messageIds}. */
-  public Bytes encodeBatch(BatchHeader header, long[] messageIds, ByteWriter scratch) {
+  /** Returns the whole batch. */
+  public Bytes encodeBatch(BatchHeader header, ByteWriter scratch) {
     scratch.clear();
     scratch.writeByte(Batch.FORMAT_VERSION);
     scratch.writeInt(0);
     BatchHeaderCodec.writeHeader(scratch, header);
-    scratch.writeBytes(
-        LookupFilter.of(
-                LongStream.concat(Arrays.stream(traceIds), Arrays.stream(messageIds)).toArray())
-            .bits());
+
     scratch.writeLong(baseMicros);
     writeIds(scratch, traceIds);
+    writeIds(scratch, messageIds);
     writeIds(scratch, keyHashes);
     scratch.writeList(sites, site -> site.writeTo(scratch));
     writeSlice(scratch, accesses);

@@ -73,12 +73,13 @@ public final class BatchWriter {
         new BatchSections(
                 baseMicros,
                 toArray(traceIndexes.keySet()),
+                toArray(messageIds),
                 toArray(keyIndexes.keySet()),
                 List.copyOf(siteIndexes.keySet()),
                 ByteBuffer.wrap(accesses.array(), 0, accesses.length()),
                 scratch.length(),
                 ByteBuffer.wrap(payload))
-            .encodeBatch(header, toArray(messageIds), scratch);
+            .encodeBatch(header, scratch);
 
     List.of(accesses, metadata, content).forEach(ByteWriter::clear);
     List.of(traceIndexes, keyIndexes, siteIndexes).forEach(Map::clear);

@@ -33,8 +33,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,9 +67,9 @@ class BatchTest {
 
   /** A change of the format, of a stored enum or of a hash needs a new version, not a new file. */
   @Test
-  void storedBatchOfVersionOneOpens() throws IOException {
+  void storedBatchOfVersionTwoOpens() throws IOException {
 
-    try (InputStream input = BatchTest.class.getResourceAsStream("version-1.batch")) {
+    try (InputStream input = BatchTest.class.getResourceAsStream("version-2.batch")) {
       assertSampleContent(Batch.decode(Bytes.wrap(input.readAllBytes())));
     }
   }
@@ -84,7 +82,7 @@ class BatchTest {
       corrupted[index] ^= 0x10;
       byte[] truncated = Arrays.copyOf(batch, index);
       assertThatThrownBy(() -> Batch.decode(Bytes.wrap(corrupted)))
-          .hasMessageContaining(index == 0 ? "version 17" : "checksum");
+          .hasMessageContaining(index == 0 ? "version 18" : "checksum");
       assertThatThrownBy(() -> Batch.decode(Bytes.wrap(truncated)))
           .isInstanceOf(FormatException.class);
     }
@@ -97,7 +95,7 @@ class BatchTest {
         bytes -> {
           ByteBuffer.wrap(bytes).putInt(Batch.CHECKSUM_OFFSET, Batch.computeChecksum(bytes));
           Batch batch = Batch.decode(Bytes.wrap(bytes));
-          batch.readAccesses(access -> batch.filter().mayContain(access.keyHash()));
+          batch.readAccesses(access -> {});
           batch.decodeEvents();
         });
   }
@@ -119,26 +117,16 @@ class BatchTest {
     }
   }
 
-  @Test
-  void filterHasNoFalseNegativeAndFewFalsePositives() {
-    Set<Long> ids = new SplittableRandom(1).longs(1000).boxed().collect(Collectors.toSet());
-    LookupFilter filter = LookupFilter.of(ids.stream().mapToLong(Long::longValue).toArray());
-    assertThat(ids).allMatch(filter::mayContain);
-    assertThat(new SplittableRandom(2).longs(1_000_000).filter(filter::mayContain).count())
-        .isLessThan(100);
-  }
-
   private static void assertSampleContent(Batch batch) {
     List<AccessRecord> accesses = new ArrayList<>();
     batch.readAccesses(accesses::add);
     assertThat(batch.header()).isEqualTo(HEADER);
     assertThat(batch.decodeEvents()).isEqualTo(EVENTS);
     assertThat(accesses).isEqualTo(listAccesses());
-    assertThat(EVENTS)
-        .allMatch(
-            event ->
-                batch.filter().mayContain(event.position().traceId())
-                    && batch.filter().mayContain(event.messages().get(0).messageId()));
+    for (Event event : EVENTS) {
+      assertThat(batch.sections().traceIds()).contains(event.position().traceId());
+      assertThat(batch.sections().messageIds()).contains(event.messages().get(0).messageId());
+    }
   }
 
   private static List<AccessRecord> listAccesses() {
