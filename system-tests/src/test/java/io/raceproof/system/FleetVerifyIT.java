@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +55,29 @@ class FleetVerifyIT {
           bundle,
           "--config=" + directory.resolve("raceproof-fixed.json"));
     }
+    String results =
+        runScript(
+            1,
+            "raceproof",
+            "replay",
+            directory.resolve("bundles").toString(),
+            "--json",
+            "--config=" + writeMovedCatalog());
+    assertThat(
+            new ObjectMapper()
+                .readTree(results)
+                .valueStream()
+                .map(result -> result.required("result").asText()))
+        .containsExactly("reproduced", "reproduced", "reproduced");
+  }
+
+  /** Returns a catalog whose services reach Redis and each other by a name that no DNS resolves. */
+  private Path writeMovedCatalog() throws IOException {
+    String catalog =
+        Files.readString(directory.resolve("raceproof.json"))
+            .replace("[\"127.0.0.1\"]", "[\"shop.invalid\"]");
+    assertThat(catalog).contains("shop.invalid");
+    return Files.writeString(directory.resolve("moved.json"), catalog);
   }
 
   /** Runs a script in bin/, checks its exit status and returns its standard output. */

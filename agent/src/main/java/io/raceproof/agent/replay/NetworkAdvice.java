@@ -7,11 +7,15 @@ import io.raceproof.agent.weave.Advice.State;
 import java.io.FileDescriptor;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Sends name lookups, binds and connects to {@link SandboxNetwork}. Advice runs in source order.
  */
 final class NetworkAdvice {
+  private static final String NETTY_HOSTS_FILE =
+      "io.netty.resolver.DefaultHostsFileEntriesResolver";
   private static final String NET = "sun.nio.ch.Net";
   private static final String PARAMETERS =
       "(Ljava/net/ProtocolFamily;Ljava/io/FileDescriptor;Ljava/net/InetAddress;I)";
@@ -23,6 +27,18 @@ final class NetworkAdvice {
   @Before(type = "java.net.InetAddress", method = "getAddressesFromNameService(", skipBody = true)
   static InetAddress[] resolveName(@Argument(0) String hostName) throws UnknownHostException {
     return getNetwork().resolveName(hostName);
+  }
+
+  /** Netty's DNS client consults its hosts file before it sends a query. */
+  @Before(type = NETTY_HOSTS_FILE, method = "address(", skipBody = true, optional = true)
+  static InetAddress resolveNettyName(@Argument(0) String hostName) throws UnknownHostException {
+    return resolveName(hostName)[0];
+  }
+
+  @Before(type = NETTY_HOSTS_FILE, method = "addresses(", skipBody = true, optional = true)
+  static List<InetAddress> resolveNettyNames(@Argument(0) String hostName)
+      throws UnknownHostException {
+    return Arrays.asList(resolveName(hostName));
   }
 
   @Before(type = NET, method = BIND)

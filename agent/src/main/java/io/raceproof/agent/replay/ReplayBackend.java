@@ -25,6 +25,7 @@ public final class ReplayBackend implements Backend {
       Hook.forBootstrap(
           "replay",
           ReplayBackend.class.getPackageName(),
+          "io.netty.resolver.Default",
           "java.net.InetAddress",
           "java.util.concurrent.",
           "java.util.TaskQueue",
@@ -54,6 +55,7 @@ public final class ReplayBackend implements Backend {
         new AgentMessage.Hello(
             environment.processKey(),
             origin.buildDigest(),
+            System.getProperty("java.home"),
             System.getProperty("java.class.path", "")));
     TimedWaitRewriter.install(instrumentation);
   }

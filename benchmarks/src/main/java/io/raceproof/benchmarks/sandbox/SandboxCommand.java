@@ -75,8 +75,7 @@ public final class SandboxCommand implements Callable<Integer> {
       options.printResult(
           measureCorpus(
               corpus,
-              SandboxOptions.createDefault(
-                  ROOT.resolve("agent/target/raceproof-agent.jar"), workDirectory)));
+              SandboxOptions.createDefault(ROOT.resolve("agent/target/raceproof-agent.jar"))));
     } finally {
       Directories.deleteTree(workDirectory);
     }

@@ -13,13 +13,16 @@ import io.raceproof.replay.sandbox.StoreRelocation;
 import io.raceproof.replay.sandbox.TestbedSettings;
 import io.raceproof.replay.store.StoreEnvironment;
 import io.raceproof.replay.store.StoreSet;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SandboxHost {
   private static final int MAX_RELOCATION_COUNT = 32;
+  private static final long MEMORY_CHECK_SECONDS = 3;
 
   private final StoreSet stores;
   private final LocalTestbed testbed;
@@ -56,8 +60,21 @@ public final class SandboxHost {
     reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     reader.start();
     SandboxHost host = new SandboxHost(settings);
+    pipe.writeMessage(host.createReply(null, null));
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "memory-limit"))
+            .scheduleWithFixedDelay(
+                () -> host.enforceMemoryLimit(settings),
+                MEMORY_CHECK_SECONDS,
+                MEMORY_CHECK_SECONDS,
+                TimeUnit.SECONDS);
     while (true) {
-      pipe.writeMessage(host.serveRequest(requests.take()));
+      HostRequest request = requests.take();
+      HostReply reply = host.serveRequest(request);
+      pipe.writeMessage(
+          host.testbed.getProcessPool().disableArchivesAfterCrash()
+              ? host.serveRequest(request)
+              : reply);
     }
   }
 
@@ -105,6 +122,19 @@ public final class SandboxHost {
     return new Verdict.Inconclusive(
         "the catalog's services reach one recorded store at several addresses",
         "give every service the same address for that store");
+  }
+
+  private void enforceMemoryLimit(TestbedSettings settings) {
+    testbed.getProcessPool().enforceMemoryLimit();
+    // The upper layers of all overlays share one file system in memory, which only an exit frees.
+    File overlay = new File("/tmp");
+    long writtenBytes = overlay.getTotalSpace() - overlay.getFreeSpace();
+    if (settings.isolated() && writtenBytes > settings.memoryLimitBytes() / 2) {
+      exitWithFailure(
+          Thread.currentThread(),
+          new IOException(
+              "services wrote " + writtenBytes + " bytes of files, over half the memory limit"));
+    }
   }
 
   private HostReply createReply(@Nullable Verdict verdict, @Nullable ServiceCheck check) {

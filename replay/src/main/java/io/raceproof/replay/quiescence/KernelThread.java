@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The scheduler's view of one thread, read from procfs through open files. Not thread-safe. */
 final class KernelThread implements Closeable {
@@ -15,7 +16,12 @@ final class KernelThread implements Closeable {
   private final ByteBuffer buffer;
   private final FileChannel waitChannelFile;
   private final FileChannel counterFile;
-  private boolean waitChannelReadable;
+
+  /**
+   * The kernel function of the last interruptible sleep, which is cheaper to read than the state.
+   */
+  private @Nullable String lastWaitFunction;
+
   private boolean exited;
   private String counters = "";
 
@@ -32,24 +38,23 @@ final class KernelThread implements Closeable {
   /** Whether the thread can run again only after another thread or a timer wakes it. */
   boolean isWaiting() {
     String function = readFile(waitChannelFile);
-    if (function.length() > 1) {
-      waitChannelReadable = true;
-      if (function.contains("futex")
-          || function.contains("poll")
-          || function.equals("wait_woken")) {
-        return true;
-      }
-      // A JVM calls nanosleep only to back off inside a safepoint or handshake.
-      if (inJvm && function.contains("nanosleep")) {
-        return false;
-      }
+    if (function.equals(lastWaitFunction)) {
+      return true;
     }
-    return switch (readState()) {
-      // Without a wait channel, a sleeping thread was preempted before it left the run queue.
-      case 'S' -> function.length() > 1 || !waitChannelReadable;
-      case 'R', 'D' -> false;
-      default -> true;
-    };
+    char state = readState();
+    if (state != 'S') {
+      return state != 'R' && state != 'D';
+    }
+    if (function.length() <= 1) {
+      // Where wait channels are readable, the thread was preempted before it left the run queue.
+      return lastWaitFunction == null;
+    }
+    // A JVM calls nanosleep only to back off inside a safepoint or handshake.
+    if ((inJvm && function.contains("nanosleep")) || !function.equals(readFile(waitChannelFile))) {
+      return false;
+    }
+    lastWaitFunction = function;
+    return true;
   }
 
   /** Reads the run-time and context-switch counters, and returns whether they changed. */

@@ -21,8 +21,8 @@ import java.util.concurrent.locks.LockSupport;
  * <p>Confined to the thread that created it, which it does not observe.
  */
 public final class QuiescenceDetector {
-  private static final long MIN_POLL_NANOS = 20_000;
-  private static final long MAX_POLL_NANOS = 2_000_000;
+  private static final long MIN_POLL_NANOS = 100_000;
+  private static final long MAX_POLL_NANOS = 4_000_000;
 
   /** The number of detections for which a thread that ran stays in {@link #activeThreads}. */
   private static final int ACTIVE_DETECTION_COUNT = 16;
@@ -48,9 +48,16 @@ public final class QuiescenceDetector {
     detectionIndex++;
     activeThreads.values().removeIf(index -> index < detectionIndex - ACTIVE_DETECTION_COUNT);
     long startNanos = System.nanoTime();
+    KernelThread busyThread = null;
     while (true) {
-      boolean activeThreadsWait = activeThreads.keySet().stream().allMatch(KernelThread::isWaiting);
-      if (activeThreadsWait && scanThreads()) {
+      if (busyThread == null || busyThread.isWaiting()) {
+        busyThread =
+            activeThreads.keySet().stream()
+                .filter(thread -> !thread.isWaiting())
+                .findFirst()
+                .orElse(null);
+      }
+      if (busyThread == null && scanThreads()) {
         table.confirmListing();
         return true;
       }
@@ -58,8 +65,8 @@ public final class QuiescenceDetector {
       if (elapsedNanos > timeout.toNanos()) {
         return false;
       }
-      if (!activeThreadsWait) {
-        LockSupport.parkNanos(Math.min(MAX_POLL_NANOS, MIN_POLL_NANOS + elapsedNanos / 8));
+      if (busyThread != null) {
+        LockSupport.parkNanos(Math.min(MAX_POLL_NANOS, MIN_POLL_NANOS + elapsedNanos / 4));
       }
     }
   }

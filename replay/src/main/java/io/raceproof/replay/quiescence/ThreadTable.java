@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The threads of this process and its descendants, except the owning thread. JIT compiler threads
@@ -22,6 +23,11 @@ final class ThreadTable {
   private static final long UNRELATED = -1;
   private static final Path PROC = Path.of("/proc");
 
+  /** Threads that a request never wakes. The kernel truncates names to 15 characters. */
+  private static final Pattern UNRELATED_NAME =
+      Pattern.compile("Signal Dispatch|Notification Th|bio_|jemalloc_bg_thd");
+
+  private final Set<Path> unrelatedThreads = new HashSet<>();
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
   private final Path ownerDirectory;
   private final Map<Path, KernelThread> threads = new LinkedHashMap<>();
@@ -72,9 +78,10 @@ final class ThreadTable {
     }
     directories.remove(ownerDirectory);
     retainThreads(directories);
+    unrelatedThreads.retainAll(directories);
     boolean discovered = false;
     for (Path directory : directories) {
-      if (!threads.containsKey(directory)) {
+      if (!threads.containsKey(directory) && !unrelatedThreads.contains(directory)) {
         addThread(directory);
         discovered = true;
       }
@@ -101,6 +108,10 @@ final class ThreadTable {
   }
 
   private void addThread(Path directory) {
+    if (UNRELATED_NAME.matcher(KernelThread.readText(directory.resolve("comm"))).lookingAt()) {
+      unrelatedThreads.add(directory);
+      return;
+    }
     boolean inJvm =
         KernelThread.readText(directory.resolve("../../comm")).matches("(java|keytool)\n");
     try {

@@ -38,10 +38,10 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       throw new IOException("an agent's first message is not Hello");
     }
     ServiceProcess process =
-        pool.findProcess(hello.processKey())
+        pool.registerAgent(hello)
             .orElseThrow(() -> new IOException("unknown process key " + hello.processKey()));
     SandboxLog.printLine(process.getService(), hello);
-    process.setHello(hello);
+
     try {
       while (true) {
         handleRequest(process, connection, connection.readRequest());
@@ -56,7 +56,7 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       throws IOException {
     AgentMessage message = request.message();
     SandboxLog.printLine(process.getService(), message);
-    process.awaitActivation();
+
     RunState run = currentRun.get();
     run.countProgress();
     if (message instanceof AgentMessage.Listening listener) {

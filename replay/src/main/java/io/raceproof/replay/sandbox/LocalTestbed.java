@@ -46,7 +46,7 @@ public final class LocalTestbed implements Testbed {
     traffic = new HttpTraffic(startup, threads, () -> run);
     router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
     stepper = new Stepper(pool, waits, () -> run);
-    pool.start(
+    pool.setGatePort(
         LoopbackServer.startServer(
             threads, new AgentListener(pool, waits, startup, router, () -> run)));
   }
@@ -70,7 +70,7 @@ public final class LocalTestbed implements Testbed {
     }
     ServiceProcess process = pool.getProcess(origin);
     return new ServiceCheck(
-        service, true, "", getBuildDigest(origin), process.listPorts(), process.getActiveTime());
+        service, true, "", getBuildDigest(origin), process.listPorts(), process.getUptime());
   }
 
   @Override
@@ -187,7 +187,7 @@ public final class LocalTestbed implements Testbed {
   private void startMissingProcesses() {
     pool.assignProcesses(origins);
     if (startup.isInProgress()) {
-      stepper.parkBackgroundWork(startup.awaitReadiness(stepper.prepareDetector()));
+      stepper.parkBackgroundWork(startup.awaitReadiness(stepper::prepareDetector));
     }
   }
 

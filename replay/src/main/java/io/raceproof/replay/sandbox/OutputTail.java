@@ -9,11 +9,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Drains a service's output and keeps its last lines for error messages. Thread-safe. */
 final class OutputTail {
   private static final int MAX_LINE_COUNT = 5;
   private static final int MAX_LINE_LENGTH = 240;
+
+  /** What a JVM prints about the options that the sandbox adds. */
+  private static final Pattern LAUNCH_NOTICE =
+      Pattern.compile("^Picked up JAVA_TOOL_OPTIONS|VM warning: Options? .* deprecated");
 
   private final Deque<String> lines = new ArrayDeque<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -40,9 +45,7 @@ final class OutputTail {
         new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8))) {
       for (String line; (line = reader.readLine()) != null; ) {
         SandboxLog.printLine(service, line);
-        if (!line.isBlank()
-            && !line.startsWith("\t")
-            && !line.startsWith("Picked up JAVA_TOOL_OPTIONS")) {
+        if (!line.isBlank() && !line.startsWith("\t") && !LAUNCH_NOTICE.matcher(line).find()) {
           addLine(line);
         }
       }

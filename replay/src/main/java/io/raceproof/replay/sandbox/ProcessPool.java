@@ -1,6 +1,7 @@
 package io.raceproof.replay.sandbox;
 
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.replay.sandbox.ServiceProcess.State;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -24,8 +23,7 @@ public final class ProcessPool {
   /** The memory reserved for a process that has not started yet. */
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
 
-  private static final long MEMORY_CHECK_SECONDS = 3;
-
+  private final ClassArchives archives;
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
 
@@ -37,20 +35,14 @@ public final class ProcessPool {
   private int gatePort;
 
   ProcessPool(TestbedSettings settings) {
-    launcher = new ServiceLauncher(settings);
+    archives = new ClassArchives(settings);
+    launcher = new ServiceLauncher(settings, archives);
     memoryLimitBytes = settings.memoryLimitBytes();
   }
 
-  /** Must precede the first launch. Starts the periodic check of the memory limit. */
-  synchronized void start(int gatePort) {
+  /** Must precede the first launch. */
+  synchronized void setGatePort(int gatePort) {
     this.gatePort = gatePort;
-    var unused =
-        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "memory-limit"))
-            .scheduleWithFixedDelay(
-                this::enforceMemoryLimit,
-                MEMORY_CHECK_SECONDS,
-                MEMORY_CHECK_SECONDS,
-                TimeUnit.SECONDS);
   }
 
   /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
@@ -68,22 +60,33 @@ public final class ProcessPool {
       evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
     }
     for (Origin origin : unserved) {
-      assignProcess(launchProcess(origin.service()), origin);
+      launchProcess(origin.service()).setOrigin(origin);
     }
   }
 
   /** Returns a process of {@code service} that is ready or starting, and starts one if needed. */
   synchronized ServiceProcess obtainProcess(String service) {
-    ServiceProcess process =
-        listProcesses(other -> other.getService().equals(service) && other.isAlive()).stream()
-            .max(Comparator.comparing(ServiceProcess::getState))
-            .orElseGet(() -> launchProcess(service));
-    activateProcess(process);
-    return process;
+    return listProcesses(other -> other.getService().equals(service) && other.isAlive()).stream()
+        .max(Comparator.comparing(ServiceProcess::getState))
+        .orElseGet(() -> launchProcess(service));
   }
 
-  synchronized Optional<ServiceProcess> findProcess(long processKey) {
-    return Optional.ofNullable(processes.get(processKey));
+  /** Returns the process whose agent sent {@code hello}, or empty if it has been discarded. */
+  synchronized Optional<ServiceProcess> registerAgent(AgentMessage.Hello hello) {
+    ServiceProcess process = processes.get(hello.processKey());
+    if (process != null) {
+      process.setHello(hello);
+      archives.addProcess(process, hello);
+    }
+    return Optional.ofNullable(process);
+  }
+
+  /** Returns the ids of the child processes that cannot take part in the current run. */
+  Set<Long> listUninvolvedProcessIds() {
+    Set<Long> ids = new HashSet<>(archives.listBuilderIds());
+    listProcesses(process -> process.getOrigin() == null && process.getState() != State.STARTING)
+        .forEach(process -> ids.add(process.getHandle().pid()));
+    return ids;
   }
 
   ServiceProcess getProcess(Origin origin) {
@@ -105,6 +108,14 @@ public final class ProcessPool {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Returns true, at most once, if a JVM aborted while class archives were in use, and stops using
+   * them.
+   */
+  public boolean disableArchivesAfterCrash() {
+    return !listProcesses(ServiceProcess::hasAborted).isEmpty() && archives.disableArchives();
+  }
+
   /** Returns the jars, class directories and scripts from which services have been started. */
   public synchronized Set<String> listBuildPaths() {
     processes.values().forEach(process -> buildPaths.addAll(process.listBuildPaths()));
@@ -112,7 +123,7 @@ public final class ProcessPool {
   }
 
   /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
-  private synchronized void enforceMemoryLimit() {
+  public synchronized void enforceMemoryLimit() {
     if (!evictProcesses(0)) {
       processes.values().stream()
           .max(Comparator.comparingLong(ProcessPool::readResidentBytes))
@@ -146,7 +157,7 @@ public final class ProcessPool {
         entry -> {
           processes.remove(entry.getKey());
           processes.put(entry.getKey(), entry.getValue());
-          assignProcess(entry.getValue(), origin);
+          entry.getValue().setOrigin(origin);
         });
     return warm.isPresent();
   }
@@ -160,17 +171,6 @@ public final class ProcessPool {
 
   private Optional<ServiceProcess> findProcess(Origin origin) {
     return listProcesses(process -> origin.equals(process.getOrigin())).stream().findFirst();
-  }
-
-  private static void assignProcess(ServiceProcess process, Origin origin) {
-    process.setOrigin(origin);
-    activateProcess(process);
-  }
-
-  private static void activateProcess(ServiceProcess process) {
-    if (process.getState() == State.SPARE) {
-      process.setState(State.STARTING);
-    }
   }
 
   private static long readResidentBytes(ServiceProcess process) {

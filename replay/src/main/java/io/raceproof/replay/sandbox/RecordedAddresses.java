@@ -50,13 +50,19 @@ final class RecordedAddresses {
 
   /** Throws {@link StoreRelocation} if production sent {@code command} to another address. */
   void checkCommand(Event command) {
-    for (Event recorded : recordedEvents) {
-      if (recorded.kind() == EventKind.COMMAND
-          && recorded.getId().equals(command.getId())
-          && recorded.operation().request().equals(command.operation().request())) {
-        checkAuthorities(listAuthorities(List.of(recorded)), listAuthorities(List.of(command)));
-      }
-    }
+    List<Event> sameCommands =
+        recordedEvents.stream()
+            .filter(
+                event ->
+                    event.kind() == EventKind.COMMAND
+                        && event.position().traceId() == command.position().traceId())
+            .filter(event -> event.operation().request().equals(command.operation().request()))
+            .toList();
+    List<Event> sameStep =
+        sameCommands.stream().filter(event -> event.getId().equals(command.getId())).toList();
+    checkAuthorities(
+        listAuthorities(sameStep.isEmpty() ? sameCommands : sameStep),
+        listAuthorities(List.of(command)));
   }
 
   /** Throws {@link StoreRelocation} if {@code origin}'s deliveries came from another address. */

@@ -22,8 +22,11 @@ final class ServiceLauncher {
           "-XX:MaxRAM=3g",
           "-XX:ReservedCodeCacheSize=96m",
           "-XX:TieredStopAtLevel=1",
-          "-XX:CICompilerCount=2",
+          "-XX:CICompilerCount=1",
           "-XX:-UsePerfData",
+          // Production has verified these classes.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-BytecodeVerificationRemote",
           // Pool sizes decide which tasks can overlap, so they must not depend on the machine.
           "-XX:ActiveProcessorCount=8",
           // Native transports bypass the agent's redirection, and would reach nothing.
@@ -31,8 +34,10 @@ final class ServiceLauncher {
           "-Dio.grpc.netty.shaded.io.netty.transport.noNative=true");
 
   private final TestbedSettings settings;
+  private final ClassArchives archives;
 
-  ServiceLauncher(TestbedSettings settings) {
+  ServiceLauncher(TestbedSettings settings, ClassArchives archives) {
+    this.archives = archives;
     this.settings = settings;
   }
 
@@ -54,7 +59,8 @@ final class ServiceLauncher {
     environment.put(
         ReplayEnvironment.VARIABLE,
         new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()).format());
-    environment.merge(OPTIONS_VARIABLE, buildJvmOptions(), (own, added) -> added + " " + own);
+    environment.merge(
+        OPTIONS_VARIABLE, buildJvmOptions(service, processKey), (own, added) -> added + " " + own);
     try {
       return new ServiceProcess(service, entry, bindAddress, builder.start());
     } catch (IOException e) {
@@ -64,8 +70,9 @@ final class ServiceLauncher {
     }
   }
 
-  private String buildJvmOptions() {
+  private String buildJvmOptions(String service, long processKey) {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
+    options.add(quoteOption(archives.getJvmOption(service, processKey)));
     options.add(quoteOption("-javaagent:" + settings.agentJar()));
     // The sandbox's user id may differ from the one that owns the home directory.
     options.add(quoteOption("-Duser.home=" + System.getenv().getOrDefault("HOME", "/tmp")));

@@ -11,28 +11,27 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One running catalog command, and what its agent has reported. Thread-safe. */
 final class ServiceProcess {
+  private static final int SIGABRT_STATUS = 134;
+
   private final String service;
   private final ServiceEntry entry;
   private final String bindAddress;
   private final Process process;
   private final OutputTail output;
   private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Long> activationNanos = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
   private volatile AgentMessage.@Nullable Hello hello;
   private volatile @Nullable Origin origin;
-  private volatile State state = State.SPARE;
+  private volatile State state = State.STARTING;
 
   /** A process passes through these in order. */
   enum State {
-    /** Started ahead of need. It is held at its first connection, so that it cannot touch a run. */
-    SPARE,
     STARTING,
     /** Ready, and has served no request. */
     FRESH,
@@ -63,24 +62,20 @@ final class ServiceProcess {
     return process.isAlive();
   }
 
+  boolean hasAborted() {
+    return !process.isAlive() && process.exitValue() == SIGABRT_STATUS;
+  }
+
   State getState() {
     return state;
   }
 
   void setState(State state) {
     this.state = state;
-    activationNanos.complete(System.nanoTime());
   }
 
-  /** Blocks while the process is a spare. */
-  void awaitActivation() {
-    activationNanos.join();
-  }
-
-  /** Returns the time since the process stopped being a spare. */
-  Duration getActiveTime() {
-    long nowNanos = System.nanoTime();
-    return Duration.ofNanos(nowNanos - activationNanos.getNow(nowNanos));
+  Duration getUptime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   /** Returns the recorded process that this one stands in for, or null if it is unassigned. */
@@ -154,7 +149,6 @@ final class ServiceProcess {
 
   void kill() {
     ProcessTrees.killTree(process);
-    activationNanos.complete(System.nanoTime());
   }
 
   private Optional<AgentMessage.Listening> findListener(int port) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Runs {@code STARTING} processes until they are ready. Until then their commands pass the gates
@@ -46,7 +47,7 @@ final class Startup {
   }
 
   /** Returns the processes that became ready. On failure, ends every process that is not ready. */
-  List<ServiceProcess> awaitReadiness(QuiescenceDetector detector) {
+  List<ServiceProcess> awaitReadiness(Supplier<QuiescenceDetector> detector) {
     try {
       long busyNanos = System.nanoTime();
       while (isInProgress()) {
@@ -54,7 +55,7 @@ final class Startup {
         long pollNanos = System.nanoTime();
         boolean idle =
             starting.stream().allMatch(Startup::isReachable)
-                && detector.awaitQuiescence(QUIESCENCE_TIMEOUT);
+                && detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT);
         starting.forEach(ServiceProcess::requireAlive);
         if (!idle) {
           busyNanos = System.nanoTime();
@@ -167,7 +168,7 @@ final class Startup {
 
   private static void requireTimeLeft(ServiceProcess process) {
     Duration timeout = process.getEntry().startupTimeout();
-    if (process.getActiveTime().compareTo(timeout) <= 0) {
+    if (process.getUptime().compareTo(timeout) <= 0) {
       return;
     }
     String problem = "did not become idle";

@@ -3,7 +3,6 @@ package io.raceproof.replay.sandbox;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.quiescence.QuiescenceDetector;
-import io.raceproof.replay.sandbox.ServiceProcess.State;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Advances the services from one quiescent state to the next. Confined to the testbed's thread. */
 final class Stepper {
@@ -51,13 +49,7 @@ final class Stepper {
 
   /** Returns the detector, set to observe the assigned and the starting processes. */
   QuiescenceDetector prepareDetector() {
-    detector.setExcludedProcesses(
-        pool
-            .listProcesses(
-                process -> process.getOrigin() == null && process.getState() != State.STARTING)
-            .stream()
-            .map(process -> process.getHandle().pid())
-            .collect(Collectors.toSet()));
+    detector.setExcludedProcesses(pool.listUninvolvedProcessIds());
     return detector;
   }
 

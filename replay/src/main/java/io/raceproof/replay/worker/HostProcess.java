@@ -44,6 +44,7 @@ final class HostProcess implements AutoCloseable {
   private volatile Set<String> warmServices = Set.of();
   private Set<String> buildPaths = Set.of();
 
+  /** Returns once the host has sent an empty reply to its settings. */
   HostProcess(SandboxOptions options, Map<String, ServiceEntry> catalog) throws IOException {
     this.catalog = catalog;
     boolean isolated = options.isolation() != Isolation.NONE;
@@ -59,13 +60,19 @@ final class HostProcess implements AutoCloseable {
     builder.environment().keySet().retainAll(INHERITED_VARIABLES);
     process = builder.start();
     pipe = new JsonPipe(process.getInputStream(), process.getOutputStream());
-    pipe.writeMessage(
-        new TestbedSettings(
-            catalog,
-            options.agentJar().toString(),
-            temporaryDirectory == null ? PRIVATE_DIRECTORY : temporaryDirectory.toString(),
-            isolated,
-            options.getSlotMemoryBytes()));
+    try {
+      pipe.writeMessage(
+          new TestbedSettings(
+              catalog,
+              options.agentJar().toString(),
+              temporaryDirectory == null ? PRIVATE_DIRECTORY : temporaryDirectory.toString(),
+              isolated,
+              options.getSlotMemoryBytes()));
+      pipe.readMessage(HostReply.class);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
   }
 
   HostReply sendRequest(HostRequest request) throws IOException {
@@ -124,6 +131,7 @@ final class HostProcess implements AutoCloseable {
         "-Xms64m",
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1",
         "-XX:-UsePerfData",
         "-XX:+ExitOnOutOfMemoryError",
         // Standard output carries the replies.
@@ -138,7 +146,7 @@ final class HostProcess implements AutoCloseable {
       SandboxOptions options, Map<String, ServiceEntry> catalog, List<Path> classPath) {
     Set<Path> paths = new HashSet<>(classPath);
     paths.add(options.agentJar());
-    paths.add(options.workDirectory());
+
     paths.add(Path.of(System.getProperty("java.home")));
     for (String variable : List.of("PATH", "HOME", "JAVA_HOME")) {
       paths.addAll(splitPathList(System.getenv().getOrDefault(variable, "/usr")));

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread submits jobs; any thread may call {@link #close()}.
  */
 public final class Sandbox implements AutoCloseable {
+  /** A start fails if a directory disappears between the planning and the mounting. */
+  private static final int MAX_START_ATTEMPTS = 3;
+
   private final SandboxOptions options;
   private volatile @Nullable HostProcess host;
   private boolean closed;
@@ -53,6 +56,11 @@ public final class Sandbox implements AutoCloseable {
     } catch (SandboxException e) {
       return ServiceCheck.ofFailure(service, e);
     }
+  }
+
+  /** Starts the host before the first job. */
+  void prepareHost(Configuration configuration) {
+    ensureHost(configuration);
   }
 
   Set<String> getWarmServices() {
@@ -114,12 +122,16 @@ public final class Sandbox implements AutoCloseable {
     if (current != null) {
       current.close();
     }
-    try {
-      current = new HostProcess(options, configuration.services());
-    } catch (IOException e) {
-      throw new SandboxException("the sandbox did not start: " + e, "run `raceproof doctor`");
+    for (int attempt = 1; ; attempt++) {
+      try {
+        current = new HostProcess(options, configuration.services());
+        host = current;
+        return current;
+      } catch (IOException e) {
+        if (attempt == MAX_START_ATTEMPTS) {
+          throw new SandboxException("the sandbox did not start: " + e, "run `raceproof doctor`");
+        }
+      }
     }
-    host = current;
-    return current;
   }
 }

@@ -16,7 +16,6 @@ import java.time.Duration;
 public record SandboxOptions(
     int slotCount,
     Path agentJar,
-    Path workDirectory,
     Isolation isolation,
     boolean allowUnisolated,
     Duration jobTimeout) {
@@ -30,7 +29,7 @@ public record SandboxOptions(
   }
 
   /** Sizes the slots to this machine's cores and memory. */
-  public static SandboxOptions createDefault(Path agentJar, Path workDirectory) {
+  public static SandboxOptions createDefault(Path agentJar) {
     long slotCount =
         Math.min(
             Runtime.getRuntime().availableProcessors() / CORES_PER_SLOT,
@@ -38,29 +37,25 @@ public record SandboxOptions(
     return new SandboxOptions(
         (int) Math.max(1, slotCount),
         agentJar.toAbsolutePath(),
-        workDirectory.toAbsolutePath(),
         Isolation.detectAvailable(),
         false,
         Duration.ofMinutes(4));
   }
 
   public SandboxOptions withSlotCount(int count) {
-    return new SandboxOptions(
-        count, agentJar, workDirectory, isolation, allowUnisolated, jobTimeout);
+    return new SandboxOptions(count, agentJar, isolation, allowUnisolated, jobTimeout);
   }
 
   public SandboxOptions withIsolation(Isolation kind) {
-    return new SandboxOptions(
-        slotCount, agentJar, workDirectory, kind, allowUnisolated, jobTimeout);
+    return new SandboxOptions(slotCount, agentJar, kind, allowUnisolated, jobTimeout);
   }
 
   public SandboxOptions withUnisolatedFallback() {
-    return new SandboxOptions(slotCount, agentJar, workDirectory, isolation, true, jobTimeout);
+    return new SandboxOptions(slotCount, agentJar, isolation, true, jobTimeout);
   }
 
   public SandboxOptions withJobTimeout(Duration timeout) {
-    return new SandboxOptions(
-        slotCount, agentJar, workDirectory, isolation, allowUnisolated, timeout);
+    return new SandboxOptions(slotCount, agentJar, isolation, allowUnisolated, timeout);
   }
 
   long getSlotMemoryBytes() {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.sandbox.SandboxException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,6 +88,11 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   private void dispatchJobs() throws InterruptedException {
+    try {
+      slots.get(0).prepareHost(configuration.get());
+    } catch (SandboxException e) {
+      LOGGER.warn("{}; {}", e.toVerdict().reason(), e.toVerdict().remedy());
+    }
     while (!threads.isShutdown()) {
       idleSlots.addFirst(idleSlots.takeFirst());
       ReplayJob job = leaseJob();

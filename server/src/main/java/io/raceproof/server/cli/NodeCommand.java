@@ -172,9 +172,7 @@ final class NodeCommand implements Callable<Integer> {
         voters.isEmpty() ? List.of(self) : voters,
         dataDirectory,
         tuning.toCollectorSettings().withCopyCount(copyCount),
-        roles.contains(Role.SANDBOX)
-            ? tuning.toSandboxOptions(dataDirectory.resolve("sandbox"))
-            : null);
+        roles.contains(Role.SANDBOX) ? tuning.toSandboxOptions() : null);
   }
 
   private Voter parseVoter(String text) {

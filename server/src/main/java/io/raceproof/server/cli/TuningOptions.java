@@ -3,7 +3,6 @@ package io.raceproof.server.cli;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.server.local.Installation;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,9 +51,8 @@ final class TuningOptions {
         .withMaxLogBytes(maxLogMebibytes << 20);
   }
 
-  SandboxOptions toSandboxOptions(Path workDirectory) {
-    SandboxOptions options =
-        SandboxOptions.createDefault(Installation.getCurrent().getAgentJar(), workDirectory);
+  SandboxOptions toSandboxOptions() {
+    SandboxOptions options = SandboxOptions.createDefault(Installation.getCurrent().getAgentJar());
     options = slotCount == null ? options : options.withSlotCount(slotCount);
     return allowUnisolated ? options.withUnisolatedFallback() : options;
   }

@@ -1,0 +1,154 @@
+package io.raceproof.replay.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.example.sandboxed.SampleService;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.replay.isolation.ConfinedJvm;
+import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.sandbox.ProcessTrees;
+import io.raceproof.replay.sandbox.ServiceCheck;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SandboxIT {
+  private static final Path ROOT = Path.of(System.getProperty("raceproof.root"));
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void startsAServiceAndEndsItOnClose(Isolation isolation) {
+    assumeTrue(isolation.compareTo(Isolation.detectAvailable()) >= 0);
+    List<ProcessHandle> processes;
+
+    try (Sandbox sandbox =
+        new Sandbox(createOptions().withIsolation(isolation).withUnisolatedFallback())) {
+      ServiceCheck check = sandbox.checkService("service", createSampleConfiguration(directory));
+      processes = ProcessHandle.current().descendants().toList();
+
+      assertThat(check.detail()).isEmpty();
+      assertThat(check.ports()).containsExactly(SampleService.PORT);
+      assertThat(Files.exists(directory.resolve("service.log")))
+          .isEqualTo(isolation == Isolation.NONE);
+    }
+    awaitExit(processes);
+  }
+
+  @Test
+  void refusesToRunWithoutIsolation() {
+    try (Sandbox sandbox = new Sandbox(createOptions().withIsolation(Isolation.NONE))) {
+      ServiceCheck check =
+          sandbox.checkService("service", createConfiguration(directory, "touch", "started"));
+
+      assertThat(check.detail()).contains("kernel isolation is unavailable");
+      assertThat(directory.resolve("started")).doesNotExist();
+    }
+  }
+
+  @Test
+  void scrubsTheEnvironmentAndSeesAReplacedScript() throws IOException {
+    Configuration configuration = createConfiguration(directory, "sh", "start.sh");
+    assertThat(System.getenv("MAVEN_PROJECTBASEDIR")).isNotNull();
+
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback())) {
+      for (String version : List.of("first", "second")) {
+        Path script =
+            Files.writeString(
+                directory.resolve(version), "echo " + version + " ${MAVEN_PROJECTBASEDIR:-unset}");
+        Files.move(script, directory.resolve("start.sh"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(sandbox.checkService("service", configuration).detail())
+            .contains(version + " unset");
+      }
+    }
+  }
+
+  @Test
+  void endsAJobAtItsTimeout() {
+    try (Sandbox sandbox =
+        new Sandbox(
+            createOptions().withUnisolatedFallback().withJobTimeout(Duration.ofSeconds(2)))) {
+      assertThat(
+              sandbox
+                  .checkService("service", createConfiguration(directory, "sleep", "600"))
+                  .detail())
+          .contains("timeout of 2 s");
+    }
+  }
+
+  @Test
+  void endsWhenItsWorkerIsKilled() throws IOException {
+    Process worker =
+        new ProcessBuilder(ConfinedJvm.buildCommand(SandboxIT.class, directory.toString())).start();
+    try {
+      assertThat(worker.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("true");
+      List<ProcessHandle> processes = worker.descendants().toList();
+
+      worker.destroyForcibly();
+
+      awaitExit(processes);
+    } finally {
+      ProcessTrees.killTree(worker);
+    }
+  }
+
+  /** The worker of {@link #endsWhenItsWorkerIsKilled}. */
+  public static void main(String[] arguments) throws InterruptedException {
+    Path directory = Path.of(arguments[0]);
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback())) {
+      System.out.println(
+          sandbox.checkService("service", createSampleConfiguration(directory)).ready());
+      Thread.sleep(2 * TIMEOUT.toMillis());
+    }
+  }
+
+  /** A zombie is alive but has no command. */
+  private static void awaitExit(List<ProcessHandle> processes) {
+    assertThat(processes).hasSizeGreaterThanOrEqualTo(2);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
+  }
+
+  private static SandboxOptions createOptions() {
+    return SandboxOptions.createDefault(ROOT.resolve("agent/target/raceproof-agent.jar"));
+  }
+
+  private static Configuration createSampleConfiguration(Path directory) {
+    return createConfiguration(
+        directory,
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-cp",
+        ROOT.resolve("replay/target/test-classes").toString(),
+        SampleService.class.getName());
+  }
+
+  private static Configuration createConfiguration(Path directory, String... command) {
+    ServiceEntry entry =
+        new ServiceEntry(
+            List.of(command),
+            Map.of(),
+            directory.toString(),
+            SampleService.PORT,
+            null,
+            TIMEOUT,
+            Map.of());
+    return new Configuration(Map.of("service", entry), Declarations.NONE, List.of());
+  }
+}
