@@ -2,8 +2,6 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.StoreState;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -27,13 +25,7 @@ public record CallArguments(List<String> fields, List<String> fieldsWithoutIds) 
   }
 
   private static List<String> maskFields(Event call, Set<String> allocatedIds) {
-    Run noRun = new Run(List.of(), List.of(), new StoreState(List.of()));
-    ValueMask mask =
-        new ValueMask(
-            noRun,
-            new Inputs(noRun.finalState(), noRun),
-            call.position().startMicros() / 1_000_000,
-            allocatedIds);
+    ValueMask mask = ValueMask.forEvent(call, allocatedIds);
     RecordedRequest request = RecordedRequest.decode(call.operation().request());
     return Stream.concat(
             Stream.of(request.getPath()),

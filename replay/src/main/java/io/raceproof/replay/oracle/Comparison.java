@@ -26,7 +26,7 @@ final class Comparison {
 
   Comparison(Experiment experiment, Declarations declarations) {
     this.experiment = experiment;
-    inputs = new Inputs(experiment.seed(), experiment.suspect());
+    inputs = new Inputs(experiment.seed(), experiment.suspect(), experiment.pathParameters());
     List<Run> runs =
         new ArrayList<>(
             List.of(experiment.suspect(), new Run(List.of(), List.of(), experiment.seed())));

@@ -178,20 +178,12 @@ final class DiagnosisBuilder {
 
   private void addRootCause(StepAccess access, List<CodeFrame> frames) {
     String key = access.getResource().key();
-    // Pattern inference cannot tell that a word such as a user name is an id, but the request can.
-    for (String variant :
-        List.of(
-            key,
-            Text.replaceTokens(
-                key,
-                token ->
-                    comparison.inputs().isRequestToken(token) && !Text.containsDigit(token)
-                        ? "0"
-                        : token))) {
+    for (String pattern :
+        List.of(KeyPattern.inferPattern(key), comparison.inputs().inferKeyPattern(key))) {
       rootCauses.add(
           access.getSite().service()
               + " "
-              + KeyPattern.inferPattern(variant)
+              + pattern
               + " "
               + formatLocation(access.getSite(), frames));
     }

@@ -51,7 +51,8 @@ public final class HarmOracle {
    */
   public boolean haveEqualOutcomes(StoreState seed, Run first, Run second) {
     Function<Run, MaskedRun> factory =
-        MaskedRun.createFactory(List.of(first, second), new Inputs(seed, first), declarations);
+        MaskedRun.createFactory(
+            List.of(first, second), new Inputs(seed, first, List.of()), declarations);
     MaskedRun firstMasked = factory.apply(first);
     MaskedRun secondMasked = factory.apply(second);
     return firstMasked.cells().streamDifferences(secondMasked.cells()).findAny().isEmpty()

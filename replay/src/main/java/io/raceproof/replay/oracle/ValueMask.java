@@ -2,10 +2,12 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.store.GeneratedKeys;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -53,6 +55,16 @@ final class ValueMask {
     this.clockSeconds = clockSeconds;
     this.allocatedIds = allocatedIds;
     this.randomText = renderRandomValues(run);
+  }
+
+  /** Returns a mask for one event, whose run's inputs and random values are not known. */
+  static ValueMask forEvent(Event event, Set<String> allocatedIds) {
+    Run noRun = new Run(List.of(), List.of(), new StoreState(List.of()));
+    return new ValueMask(
+        noRun,
+        new Inputs(noRun.finalState(), noRun, List.of()),
+        event.position().startMicros() / 1_000_000,
+        allocatedIds);
   }
 
   static boolean containsPlaceholder(String maskedText) {

@@ -14,6 +14,7 @@ import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.PathProbe;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
@@ -40,6 +41,7 @@ final class Exploration {
   private final Options options;
   private final StoreState seedState;
   private final Map<List<Integer>, RunResult> references = new LinkedHashMap<>();
+  private @Nullable List<String> pathParameters;
   private Verdict.@Nullable Inconclusive firstDoubt;
 
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
@@ -161,7 +163,7 @@ final class Exploration {
         .build();
   }
 
-  private Judgment.Harmful requireHarm(RunResult repeated, Diagnosis expected) {
+  private Judgment.Harmful requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
     if (repeated.doubt() == null
         && judge(repeated) instanceof Judgment.Harmful harmful
         && harmful.diagnosis().harm() == expected.harm()) {
@@ -227,8 +229,12 @@ final class Exploration {
     return Objects.requireNonNull(references.get(order));
   }
 
-  private Judgment judge(RunResult suspect) {
+  private Judgment judge(RunResult suspect) throws IOException {
     Judgment judgment = oracle.judge(createExperiment(suspect));
+    if (pathParameters == null && !(judgment instanceof Judgment.Harmless)) {
+      pathParameters = PathProbe.findParameters(context);
+      return judge(suspect);
+    }
     StepText.logJudgment(judgment);
     return judgment;
   }
@@ -241,7 +247,8 @@ final class Exploration {
         runs.subList(plan.actors().size(), runs.size()),
         plan.issueOrder(),
         suspect.run(),
-        options.patternUsages);
+        options.patternUsages,
+        Objects.requireNonNullElse(pathParameters, List.of()));
   }
 
   private void addDoubt(Verdict.Inconclusive doubt) {

@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.oracle.Commutativity;
 import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.Planner;
@@ -57,6 +58,13 @@ public final class Prover {
       Optional<ReplayPlan> pair = planner.planPair();
       if (pair.isEmpty() || isOrderedFromOutside(pair.get())) {
         return new Verdict.Ordered("A causal chain separates the accesses");
+      }
+      if (recordedBuild
+          && Commutativity.commuteOn(
+              pair.get().contested(),
+              pair.get().eventsByActor().get(0),
+              pair.get().eventsByActor().get(1))) {
+        return new Verdict.Refuted("The accesses commute");
       }
       Exploration.Options options =
           new Exploration.Options(candidate.patternUsages(), recordedBuild, false);

@@ -16,6 +16,7 @@ import java.util.List;
  * @param suspect a run that production could perform. It may be serial if it reverses {@code
  *     issueOrder} or an invariant uses {@code previous}
  * @param patternUsages how the fleet uses the key patterns of the candidate's traces
+ * @param pathParameters the words in the requests' paths that are parameters, not parts of a route
  */
 public record Experiment(
     StoreState seed,
@@ -23,4 +24,5 @@ public record Experiment(
     List<Run> serialRuns,
     List<Integer> issueOrder,
     Run suspect,
-    List<PatternUsage> patternUsages) {}
+    List<PatternUsage> patternUsages,
+    List<String> pathParameters) {}

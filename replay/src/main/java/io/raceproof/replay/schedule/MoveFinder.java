@@ -92,7 +92,10 @@ final class MoveFinder {
    */
   List<Move> listMoves() throws IOException {
     List<Gate> gates =
-        testbed.listGates().stream().sorted(Comparator.comparing(MoveFinder::getPath)).toList();
+        testbed.listGates().stream()
+            .sorted(
+                Comparator.comparing(this::accessesContestedKey).thenComparing(MoveFinder::getPath))
+            .toList();
     List<Move> moves = new ArrayList<>();
     unstartedRoots.forEach(
         (actor, root) ->
@@ -273,6 +276,13 @@ final class MoveFinder {
             .anyMatch(
                 gate ->
                     gate instanceof Gate.Call call && log.peekKey(call.event()).equals(stepKey));
+  }
+
+  /** Such a command goes last, so that preempting it holds back no other branch of its actor. */
+  private boolean accessesContestedKey(Gate gate) {
+    return gate instanceof Gate.Command command
+        && command.event().accesses().stream()
+            .anyMatch(access -> access.resource().overlaps(plan.contested()));
   }
 
   private static StepPath getPath(Gate gate) {

@@ -123,7 +123,8 @@ final class ModelScenario {
                   serialRuns,
                   ordered ? actors : List.of(),
                   suspect,
-                  usages)));
+                  usages,
+                  List.of())));
     }
     return judgments;
   }

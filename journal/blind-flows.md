@@ -1,0 +1,20 @@
+# Blind flows
+
+The fleet's scenarios were known when the oracle was written, so they are no measure of unseen code. These flows were written by a
+model that had seen neither the detector nor its scenarios, as ordinary services on JDK HTTP, Jedis and Lettuce. They are
+model-labelled; an audit of store contents and third-party calls confirmed that each bug did harm and no correct flow did. Each round's
+first score was taken before anyone who knew the detector read its code. The flows are not part of this repository.
+
+## Round 1
+
+First score: 19 of 20 bugs, no false report on 22 correct flows, but 3.0 reports per bug.
+
+- **Duplicates.** Eight bugs were reported once per entity, because their ids were words (`/wallet/iris-pine-sage/topup`), and nothing
+  in the text tells such an id from a route word. Dropping the key pattern from the root cause would merge distinct bugs behind one
+  generic handler. The sandbox now finds out by experiment: it sends the request with another word in that position, and the word is a
+  parameter if the same code runs and passes it on.
+- **The miss.** Work after a response overwrote the client's next request. That request had to wait for a metric write that came first
+  in production, and the scheduler advanced the first actor in path order, which ran the harmful write before the metric. Within an
+  actor, a command on the contested key now goes last.
+- **Load.** Every request wrote one `last_request` timestamp, which made every pair of endpoints a signature. Accesses that commute
+  (additions, or writes of the same masked value) are now refuted without starting a process.

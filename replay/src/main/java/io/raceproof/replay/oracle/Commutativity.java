@@ -1,0 +1,59 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes recorded commands whose order cannot change an outcome, so that they need no replay.
+ */
+public final class Commutativity {
+  private Commutativity() {}
+
+  /**
+   * Whether all conflicting commands of two actors on {@code key} add to it, or write the same
+   * value.
+   */
+  public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
+    return firstActor.stream()
+        .allMatch(
+            first ->
+                streamAccesses(first, key)
+                    .allMatch(
+                        access ->
+                            secondActor.stream()
+                                .allMatch(
+                                    second ->
+                                        streamAccesses(second, access.resource())
+                                            .allMatch(
+                                                other ->
+                                                    commute(access.type(), other.type())
+                                                        || (writesBlindly(access)
+                                                            && writesBlindly(other)
+                                                            && maskCommand(first)
+                                                                .equals(maskCommand(second)))))));
+  }
+
+  private static boolean commute(AccessType first, AccessType second) {
+    return first == second
+        && (first == AccessType.READ
+            || first == AccessType.APPEND
+            || first == AccessType.INCREMENT);
+  }
+
+  private static boolean writesBlindly(Access access) {
+    return !access.type().isRead();
+  }
+
+  private static Stream<Access> streamAccesses(Event event, Resource resource) {
+    return event.accesses().stream().filter(access -> access.resource().overlaps(resource));
+  }
+
+  private static String maskCommand(Event command) {
+    return ValueMask.forEvent(command, Set.of()).maskText(Text.decodeRequest(command));
+  }
+}

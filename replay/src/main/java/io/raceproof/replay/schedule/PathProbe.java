@@ -1,0 +1,110 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.replay.sandbox.Gate;
+import io.raceproof.replay.sandbox.Testbed;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the words in request paths that are parameters, such as {@code ann} in {@code
+ * /carts/ann/items}. A word is one if the same code runs with another word in its place, and passes
+ * that word on.
+ */
+public final class PathProbe {
+  private static final String PROBE_WORD = "raceproofprobe";
+  private static final int MAX_STEP_COUNT = 8;
+
+  private PathProbe() {}
+
+  public static List<String> findParameters(RunContext context) throws IOException {
+    Set<String> parameters = new TreeSet<>();
+    for (Event root : context.plan().actors().roots()) {
+      if (root.operation().protocol() != Protocol.HTTP) {
+        continue;
+      }
+      List<Event> operations =
+          context.plan().recording().getTrace(root.position().traceId()).events().stream()
+              .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
+              .toList();
+      for (String word :
+          RecordedRequest.decode(root.operation().request()).getPath().split("/", -1)) {
+        boolean stored =
+            operations.stream()
+                .anyMatch(event -> event.kind() == EventKind.COMMAND && passesOn(event, word));
+        if (stored
+            && word.matches("\\D+")
+            && !parameters.contains(word)
+            && isParameter(context, root, word, operations)) {
+          parameters.add(word);
+        }
+      }
+    }
+    return List.copyOf(parameters);
+  }
+
+  private static boolean isParameter(
+      RunContext context, Event root, String word, List<Event> recordedOperations)
+      throws IOException {
+    Testbed testbed = context.testbed();
+    context.seed().resetStores();
+    testbed.beginRun(context.plan().recording().listTraces());
+    try {
+      testbed.injectEntry(replaceSegment(root, word));
+      for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {
+        Gate gate =
+            testbed.listGates().stream()
+                .filter(each -> each instanceof Gate.Command || each instanceof Gate.Call)
+                .findFirst()
+                .orElse(null);
+        if (gate == null) {
+          return false;
+        }
+        Event event =
+            gate instanceof Gate.Command command ? command.event() : ((Gate.Call) gate).event();
+        if (passesOn(event, PROBE_WORD)) {
+          return recordedOperations.stream()
+              .anyMatch(recorded -> recorded.site().frames().equals(event.site().frames()));
+        }
+        if (gate instanceof Gate.Call) {
+          return false;
+        }
+        testbed.releaseGate(gate);
+      }
+      return false;
+    } finally {
+      testbed.endRun();
+    }
+  }
+
+  /** Access logs and per-route counters hold every path, so they show nothing. */
+  private static boolean passesOn(Event event, String word) {
+    return event.operation().request().toUtf8().contains(word)
+        && event.accesses().stream()
+            .noneMatch(
+                access ->
+                    access.type() == AccessType.APPEND || access.type() == AccessType.INCREMENT);
+  }
+
+  private static Event replaceSegment(Event entry, String word) {
+    Operation operation = entry.operation();
+    RecordedRequest request = RecordedRequest.decode(operation.request());
+    String uri =
+        request.uri().replaceFirst("(?<=/)" + Pattern.quote(word) + "(?=[/?]|$)", PROBE_WORD);
+    return entry.withOperation(
+        new Operation(
+            operation.protocol(),
+            operation.target(),
+            new RecordedRequest(request.method(), uri, request.headers(), request.body()).encode(),
+            operation.response(),
+            operation.completion()));
+  }
+}
