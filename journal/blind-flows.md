@@ -18,3 +18,19 @@ First score: 19 of 20 bugs, no false report on 22 correct flows, but 3.0 reports
   actor, a command on the contested key now goes last.
 - **Load.** Every request wrote one `last_request` timestamp, which made every pair of endpoints a signature. Accesses that commute
   (additions, or writes of the same masked value) are now refuted without starting a process.
+
+## Round 2
+
+First score, on the same build as round 1: 14 of 21 bugs, and one false report on 22 correct flows. A further report had no
+`resources`, so the scorer could not attribute it and counted it as false; it was one of the seven missed bugs.
+
+| Flow | Cause | Principle |
+|---|---|---|
+| False report: a moving average of latency | It is a lost update, but of a measurement | A global number that moves by no amount of the request, in code that reads a clock twice, needs a declaration |
+| Check and debit in two scripts | A script counted only as a write | A script can be a check |
+| Revocation before its grant | `SREM` of an absent member is a failed claim, not a write | Any attempted mutation can be overtaken |
+| Old e-mail stays in an index | The overwritten key itself ends as in a serial order | Cleanup that the overwriter skipped is harm |
+| `DEL` and `RPUSH` twice | No read at all, and the list looked like a log | A new rule for replaced collections |
+| Ignored `EXEC` failure | A lost claim counted as a refusal | No refusal if every command and response is identical |
+| Neither approval ships | No trace of the candidate had the shipping call to borrow from | Path examples also differ by whether the first read found the key |
+| A map shared in memory | No store conflict exists | Out of scope, and documented |

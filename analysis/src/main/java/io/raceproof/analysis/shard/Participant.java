@@ -4,6 +4,7 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,11 @@ record Participant(
     builder.addNeighbors(log, AccessLog.Link.PREVIOUS_IN_TRACE);
     builder.addNeighbors(log, AccessLog.Link.NEXT_IN_TRACE);
     return builder.build();
+  }
+
+  /** Code that finds its key absent may make other calls, even with the same accesses. */
+  long getPathId() {
+    return first.before().kind() == ValueSummary.Kind.ABSENT ? ~sequenceId : sequenceId;
   }
 
   Position getPosition() {

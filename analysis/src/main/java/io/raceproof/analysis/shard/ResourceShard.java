@@ -193,7 +193,7 @@ public final class ResourceShard {
     if (participant.basis() == null) {
       profiles
           .getProfile(participant.first())
-          .recordPath(participant.sequenceId(), participant.getPosition());
+          .recordPath(participant.getPathId(), participant.getPosition());
     }
     boundaries.observeAccess(participant);
     finder.findConflicts(participant);

@@ -29,7 +29,7 @@ final class SiteProfile {
 
   /** The latest trace that started at this site and continued with one site sequence. */
   private static final class PathExample {
-    long sequenceId;
+    long pathId;
     long traceId;
     long micros;
   }
@@ -67,9 +67,9 @@ final class SiteProfile {
     return transitions;
   }
 
-  void recordPath(long sequenceId, Position position) {
-    PathExample example = findPathSlot(sequenceId);
-    example.sequenceId = sequenceId;
+  void recordPath(long pathId, Position position) {
+    PathExample example = findPathSlot(pathId);
+    example.pathId = pathId;
     example.traceId = position.traceId();
     example.micros = position.endMicros();
   }
@@ -83,15 +83,15 @@ final class SiteProfile {
         .filter(
             path ->
                 path.micros >= fromMicros
-                    && path.sequenceId != conflict.earlier().sequenceId()
-                    && path.sequenceId != conflict.later().sequenceId())
+                    && path.pathId != conflict.earlier().getPathId()
+                    && path.pathId != conflict.later().getPathId())
         .map(path -> path.traceId)
         .toList();
   }
 
-  private PathExample findPathSlot(long sequenceId) {
+  private PathExample findPathSlot(long pathId) {
     for (PathExample path : paths) {
-      if (path.sequenceId == sequenceId) {
+      if (path.pathId == pathId) {
         return path;
       }
     }

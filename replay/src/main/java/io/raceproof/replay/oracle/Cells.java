@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.run.StoredValue;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -48,6 +50,12 @@ final class Cells {
   /** Returns the value of {@code cell}, or a fixed placeholder if it is absent. */
   String getValue(Cell cell) {
     return values.getOrDefault(cell, ABSENT);
+  }
+
+  Optional<BigDecimal> findNumber(Cell cell) {
+    return Optional.of(getValue(cell))
+        .filter(value -> value.matches("-?\\d+(\\.\\d+)?(E-?\\d{1,2})?"))
+        .map(BigDecimal::new);
   }
 
   boolean contains(Cell cell) {

@@ -106,6 +106,20 @@ final class Comparison {
         .anyMatch(reference -> streamBusinessDifferences(suspect, reference).noneMatch(scope));
   }
 
+  /**
+   * Returns a differing cell in {@code scope}, preferably a novel one, unless some reference agrees
+   * on all of them.
+   */
+  Optional<Cell> findWrongCell(Predicate<Cell> scope) {
+    return matchesReference(scope)
+        ? Optional.empty()
+        : Stream.concat(
+                listNovelCells().stream(),
+                streamBusinessDifferences(suspect, listSerialRuns().get(0)))
+            .filter(scope)
+            .findFirst();
+  }
+
   /** Returns the business cells that end with a value that they have in no reference. */
   List<Cell> listNovelCells() {
     List<MaskedRun> references = listReferences();

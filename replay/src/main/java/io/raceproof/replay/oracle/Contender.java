@@ -1,6 +1,5 @@
 package io.raceproof.replay.oracle;
 
-import io.raceproof.protocol.http.RecordedRequest;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,11 +36,7 @@ record Contender(
                               !awareness.wasRefused(actor)
                                   && !leading.responseClasses().equals(following.responseClasses())
                                   && !following.actions().containsAll(leading.actions())
-                                  && baseline.listAnswers(actor).stream()
-                                      .anyMatch(
-                                          answer ->
-                                              !Responses.hasSafeMethod(
-                                                  RecordedRequest.decode(answer.request())));
+                                  && baseline.answersMutation(actor);
                           return new Contender(
                               actor,
                               baseline,

@@ -81,7 +81,10 @@ final class DiagnosisBuilder {
         if (actor != other) {
           comparison
               .findRunAfter(actor, other)
-              .flatMap(after -> findMissedCheck(after, actor, other))
+              .flatMap(
+                  after ->
+                      findMissedCheck(after, actor, other, AccessType.READ)
+                          .or(() -> findMissedCheck(after, actor, other, AccessType.UPDATE)))
               .ifPresent(read -> blameSection(read, ScheduleStep.Mark.STALE_READ));
         }
       }
@@ -106,6 +109,21 @@ final class DiagnosisBuilder {
    * repair it.
    */
   Judgment build(Harm harm, String summary) {
+    if (resources.isEmpty()) {
+      suspect
+          .streamAccesses()
+          .filter(
+              access ->
+                  comparison.roles().isBusiness(suspect.maskKey(access))
+                      && suspect
+                          .streamAccesses()
+                          .anyMatch(
+                              write ->
+                                  write.isWrite()
+                                      && !write.hasSameActor(access)
+                                      && write.overlaps(access)))
+          .forEach(access -> markAccess(access, ScheduleStep.Mark.NONE));
+    }
     int firstIndex = marks.keySet().stream().findFirst().orElse(0);
     Optional<String> compensation =
         comparison
@@ -136,13 +154,14 @@ final class DiagnosisBuilder {
         Map.copyOf(marks));
   }
 
-  private Optional<StepAccess> findMissedCheck(MaskedRun after, int actor, int other) {
+  private Optional<StepAccess> findMissedCheck(
+      MaskedRun after, int actor, int other, AccessType type) {
     return after
         .streamAccesses(actor)
         .filter(
             read ->
-                read.getType() == AccessType.READ
-                    && read.isPlainRead()
+                read.getType() == type
+                    && read.mayBeCheck()
                     && countEarlierWrites(after, read, other) > 0)
         .flatMap(
             informed ->
@@ -150,7 +169,7 @@ final class DiagnosisBuilder {
                     .streamAccesses(actor)
                     .filter(
                         read ->
-                            read.isPlainRead()
+                            read.mayBeCheck()
                                 && read.repeats(informed)
                                 && countEarlierWrites(suspect, read, other)
                                     < countEarlierWrites(after, informed, other)

@@ -30,6 +30,8 @@ public final class HarmOracle {
         List.of(
             new DivergedCopyRule(),
             new LostUpdateRule(),
+            new TornReplacementRule(),
+            new IgnoredConflictRule(),
             new StaleCheckRule(),
             new OrderViolationRule()));
   }

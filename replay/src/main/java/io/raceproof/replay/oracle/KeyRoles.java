@@ -153,6 +153,9 @@ final class KeyRoles {
     if (write.access.getType() == AccessType.INCREMENT) {
       return isMetric(key, write.access.access());
     }
+    if (write.run.startsReplacement(write.access)) {
+      return false;
+    }
     // Trimming a log and acknowledging a message change no business state either.
     boolean queueOrLog =
         write.access.getEvent().operation().protocol() != Protocol.SQL

@@ -1,13 +1,16 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** An actor replaced another's write with a value that it derived from a stale read. */
 final class LostUpdateRule implements HarmRule {
@@ -119,19 +122,14 @@ final class LostUpdateRule implements HarmRule {
       return novelCell.filter(
           cell -> unaware && comparison.roles().isOrderSensitive(cell.getKey()));
     }
-    if (!comparison.matchesReference(overwritten)) {
-      MaskedRun serial =
-          comparison
-              .findRunAfter(reader, writer)
-              .orElseGet(() -> comparison.listSerialRuns().get(0));
-      return novelCell.or(
-          () ->
-              comparison
-                  .streamBusinessDifferences(suspect, serial)
-                  .filter(overwritten)
-                  .findFirst());
-    }
-    return unaware ? findMissingTransfer(comparison, overwrite, overwritten) : Optional.empty();
+    return comparison
+        .findWrongCell(overwritten)
+        .filter(cell -> !isMeasurement(comparison, reader, cell))
+        .or(
+            () ->
+                unaware
+                    ? findMissingTransfer(comparison, overwrite, overwritten)
+                    : Optional.empty());
   }
 
   /**
@@ -161,9 +159,51 @@ final class LostUpdateRule implements HarmRule {
                             .streamBusinessDifferences(comparison.suspect(), run)
                             .anyMatch(overwritten))
             .isPresent();
+    // Such as the index entry of the replaced value, which the reader would have deleted.
+    Stream<Cell> skippedCleanup =
+        comparison.findRunAfter(reader, writer).stream()
+            .flatMap(
+                after ->
+                    comparison
+                        .streamBusinessDifferences(comparison.suspect(), after)
+                        .filter(
+                            cell ->
+                                !after.cells().contains(cell)
+                                    && after
+                                        .streamWrites(cell)
+                                        .anyMatch(write -> write.getActor() == reader)
+                                    && comparison
+                                        .suspect()
+                                        .streamWrites(cell)
+                                        .allMatch(write -> write.getActor() == writer)));
     return survivesWhenLast
-        ? comparison.listGains(reader, writer).stream().filter(overwritten.negate()).findFirst()
+        ? Stream.concat(comparison.listGains(reader, writer).stream(), skippedCleanup)
+            .filter(overwritten.negate())
+            .findFirst()
         : Optional.empty();
+  }
+
+  /**
+   * Whether {@code cell} is a global number that moves by no amount of the request, in code that
+   * times itself.
+   */
+  private static boolean isMeasurement(Comparison comparison, int actor, Cell cell) {
+    KeyRoles roles = comparison.roles();
+    if (roles.isEntityScoped(cell.getKey())
+        || roles.isDeclared(cell.getKey(), ResourceDeclaration.Kind.BUSINESS)) {
+      return false;
+    }
+    BigDecimal initial = comparison.seed().cells().findNumber(cell).orElse(BigDecimal.ZERO);
+    return comparison
+        .findRun(List.of(actor))
+        .filter(solo -> solo.measuresDuration(actor))
+        .flatMap(solo -> solo.cells().findNumber(cell))
+        .map(value -> value.subtract(initial).abs().stripTrailingZeros().toPlainString())
+        .filter(
+            amount ->
+                !amount.equals("1")
+                    && !Text.splitTokens(amount).allMatch(comparison.inputs()::isDataToken))
+        .isPresent();
   }
 
   /** The reader of {@code stale} performed {@code write}, which replaced {@code lost}. */

@@ -1,10 +1,12 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
@@ -52,6 +54,7 @@ final class MaskedRun {
   /** Returns the time that the services saw, which in a replay is the time of the recording. */
   private static long findClockSeconds(List<Run> runs) {
     return runs.stream()
+        .map(Run::steps)
         .flatMap(ValueMask::streamConsumedValues)
         .filter(value -> value.source() == ConsumedValue.Source.EPOCH_NANOS)
         .map(value -> value.value() / 1_000_000_000)
@@ -117,6 +120,38 @@ final class MaskedRun {
 
   boolean coversCell(StepAccess access, Cell cell) {
     return mask.maskResource(access.getResource()).overlaps(cell.resource());
+  }
+
+  /** Whether {@code access} deletes a whole key that its actor goes on to fill again. */
+  boolean startsReplacement(StepAccess access) {
+    return access.getType() == AccessType.DELETE
+        && access.getResource().field().isEmpty()
+        && streamWrites(access.getActor())
+            .anyMatch(
+                later ->
+                    later.index() > access.index()
+                        && later.overlaps(access)
+                        && (later.getType() == AccessType.APPEND
+                            || !later.getResource().field().isEmpty()));
+  }
+
+  boolean answersMutation(int actor) {
+    return listAnswers(actor).stream()
+        .anyMatch(answer -> !Responses.hasSafeMethod(RecordedRequest.decode(answer.request())));
+  }
+
+  /** Whether one method of the actor read a clock twice, as code that measures a duration does. */
+  boolean measuresDuration(int actor) {
+    List<Integer> callers =
+        ValueMask.streamConsumedValues(
+                steps().stream().filter(step -> step.actorIndex() == actor).toList())
+            .filter(
+                value ->
+                    value.source() == ConsumedValue.Source.EPOCH_NANOS
+                        || value.source() == ConsumedValue.Source.MONOTONIC_NANOS)
+            .map(ConsumedValue::callerHash)
+            .toList();
+    return Set.copyOf(callers).size() < callers.size();
   }
 
   Resource maskKey(StepAccess access) {

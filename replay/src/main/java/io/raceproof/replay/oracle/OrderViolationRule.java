@@ -65,10 +65,9 @@ final class OrderViolationRule implements HarmRule {
     /** Judges an older value that replaced a newer one. */
     Optional<Judgment> judgeOverwrite() {
       MaskedRun suspect = comparison.suspect();
-      if (!early.isWrite()
-          || !(late.isOverwrite()
-              || late.getType() == AccessType.UPDATE
-              || (late.getType() == AccessType.CLAIM && early.getType() == AccessType.DELETE))) {
+      if (early.getType() == AccessType.READ
+          || late.getType() == AccessType.APPEND
+          || late.getType() == AccessType.INCREMENT) {
         return Optional.empty();
       }
       return comparison

@@ -17,7 +17,7 @@ final class StaleCheckRule implements HarmRule {
   public Optional<Judgment> evaluate(Comparison comparison) {
     return HarmRule.selectMostSevere(
         StaleRead.listAll(comparison.suspect()).stream()
-            .filter(stale -> stale.read().isPlainRead())
+            .filter(stale -> stale.read().mayBeCheck())
             .map(
                 stale ->
                     Contender.find(comparison, stale.getReader(), stale.getWriter())

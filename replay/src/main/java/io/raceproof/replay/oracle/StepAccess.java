@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
@@ -55,6 +56,14 @@ record StepAccess(int index, RunStep step, Access access) {
   /** Whether the access observes a value without changing it, other than by taking a delivery. */
   boolean isPlainRead() {
     return !isWrite() && getEvent().messages().isEmpty();
+  }
+
+  /** Whether the access can be a check: a plain read, or a script, which may only read. */
+  boolean mayBeCheck() {
+    return isPlainRead()
+        || (getType() == AccessType.UPDATE
+            && access.after().kind() == ValueSummary.Kind.UNKNOWN
+            && getEvent().messages().isEmpty());
   }
 
   /** Whether the access replaces a value, whatever it was. */

@@ -75,8 +75,8 @@ final class ValueMask {
     return maskedText.contains(TIME_PREFIX);
   }
 
-  static Stream<ConsumedValue> streamConsumedValues(Run run) {
-    return run.steps().stream()
+  static Stream<ConsumedValue> streamConsumedValues(List<RunStep> steps) {
+    return steps.stream()
         .map(RunStep::event)
         .filter(event -> event.kind() == EventKind.VALUES)
         .flatMap(event -> ConsumedValue.decodeAll(event.operation().request()).stream());
@@ -152,7 +152,7 @@ final class ValueMask {
   private static String renderRandomValues(Run run) {
     StringBuilder hexadecimal = new StringBuilder();
     StringBuilder otherRadixes = new StringBuilder();
-    for (ConsumedValue consumed : streamConsumedValues(run).toList()) {
+    for (ConsumedValue consumed : streamConsumedValues(run.steps()).toList()) {
       hexadecimal.append(HexFormat.of().toHexDigits(consumed.value()));
       for (int radix : new int[] {10, 36}) {
         otherRadixes

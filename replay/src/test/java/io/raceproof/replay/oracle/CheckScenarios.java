@@ -127,6 +127,15 @@ final class CheckScenarios {
                   client.set("order:" + text, available);
                   return "accepted";
                 }),
+        createBug("check and debit in two scripts", Harm.STALE_CHECK)
+            .withValue("stock:s1", 1)
+            .withRequests(
+                "/buy?sku=s1&user=",
+                USERS,
+                (client, user) ->
+                    client.getByScript("stock:s1").equals("0")
+                        ? "sold out"
+                        : "left " + client.increment("stock:s1", -1)),
         createTwin("script after a precheck")
             .withValue("stock:s1", 1)
             .withRequests(

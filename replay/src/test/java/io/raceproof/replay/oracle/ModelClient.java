@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -75,8 +76,31 @@ final class ModelClient {
     return CLOCK_MILLIS + actor * 100L + replyIndex;
   }
 
+  long measureMillis() {
+    return Long.parseLong(
+        replayOrRun(
+            () -> {
+              ConsumedValue reading = new ConsumedValue(ConsumedValue.Source.MONOTONIC_NANOS, 1, 0);
+              addStep(
+                  EventKind.VALUES,
+                  new Operation(
+                      Protocol.RUNTIME,
+                      "",
+                      ConsumedValue.encodeAll(List.of(reading, reading)),
+                      Bytes.EMPTY,
+                      Completion.REPLIED),
+                  List.of(),
+                  RunStep.Execution.LIVE);
+              return Integer.toString(10 + 8 * actor);
+            }));
+  }
+
   String get(String name) {
     return execute(name, "GET", () -> new Result(AccessType.READ, store.getValue(name)));
+  }
+
+  String getByScript(String name) {
+    return execute(name, "EVAL", () -> new Result(AccessType.UPDATE, store.getValue(name)));
   }
 
   long getNumber(String name) {
@@ -183,7 +207,12 @@ final class ModelClient {
                   Bytes.ofUtf8(name + " " + command),
                   Bytes.ofUtf8(String.valueOf(result.reply)),
                   Completion.REPLIED),
-              List.of(new Access(resource, result.type, before, summarizeValue(name))),
+              List.of(
+                  new Access(
+                      resource,
+                      result.type,
+                      before,
+                      command.startsWith("EVAL") ? ValueSummary.UNKNOWN : summarizeValue(name))),
               RunStep.Execution.LIVE);
           return result.reply;
         });

@@ -19,6 +19,14 @@ final class OrderScenarios {
         createBug("older status overwrites", Harm.ORDER_VIOLATION)
             .withIssueOrder()
             .withRequests("/status?order=o71&version=", VERSIONS, OrderScenarios::storeVersion),
+        createBug("revocation before its grant, under a digest", Harm.ORDER_VIOLATION)
+            .withIssueOrder()
+            .withRequest(
+                "/grant",
+                client -> "" + client.compareAndSet("role:9f86d081884c7d65", null, "admin"))
+            .withRequest(
+                "/revoke",
+                client -> "" + client.compareAndSet("role:9f86d081884c7d65", "admin", null)),
         createTwin("independent writers")
             .withRequests("/status?order=o71&version=", VERSIONS, OrderScenarios::storeVersion),
         createBug("declared monotonic version", Harm.ORDER_VIOLATION)

@@ -237,6 +237,47 @@ final class UpdateScenarios {
                   client.set("product:s1#likes", client.increment("likes:s1", 1));
                   return "ok";
                 }),
+        createBug("old index entry survives", Harm.LOST_UPDATE)
+            .withValue("email:u1", "e1")
+            .withValue("login:e1", "u1")
+            .withRequests(
+                "/email?user=u1&email=",
+                List.of("e2", "e3"),
+                (client, email) -> {
+                  client.delete("login:" + client.get("email:u1"));
+                  client.set("login:" + email, "u1");
+                  client.set("email:u1", email);
+                  return "ok";
+                }),
+        createBug("list replaced in two commands", Harm.LOST_UPDATE)
+            .withRequests(
+                "/plan?user=u1&sku=",
+                List.of("s2", "s3"),
+                (client, sku) -> {
+                  client.delete("plan:u1");
+                  client.append("plan:u1", sku);
+                  return "ok";
+                }),
+        createBug("ignored compare-and-set failure", Harm.LOST_UPDATE)
+            .withValue("balance:u1", 50)
+            .withRequests(
+                "/credit?user=u1&order=",
+                ORDERS,
+                (client, order) -> {
+                  long balance = client.getNumber("balance:u1");
+                  client.compareAndSet("balance:u1", balance, balance + 5);
+                  return "ok";
+                }),
+        createTwin("moving average of a latency")
+            .withValue("latency", 40)
+            .withRequests(
+                "/view?order=",
+                ORDERS,
+                (client, order) -> {
+                  long millis = client.measureMillis();
+                  client.set("latency", (client.getNumber("latency") + millis) / 2);
+                  return "ok";
+                }),
         createTwin("gauge that nobody reads")
             .withRequests(
                 "/enqueue?order=",

@@ -1,0 +1,49 @@
+package io.raceproof.replay.oracle;
+
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.ScheduleStep;
+import java.util.List;
+import java.util.Optional;
+
+/** Two actors each replace a collection by deleting and refilling it, and it ends as a mixture. */
+final class TornReplacementRule implements HarmRule {
+  @Override
+  public Optional<Judgment> evaluate(Comparison comparison) {
+    MaskedRun suspect = comparison.suspect();
+    List<StepAccess> deletions =
+        suspect.streamAccesses().filter(suspect::startsReplacement).toList();
+    return HarmRule.selectMostSevere(
+        deletions.stream()
+            .flatMap(
+                first ->
+                    deletions.stream()
+                        .filter(
+                            second ->
+                                second.index() > first.index()
+                                    && !second.hasSameActor(first)
+                                    && second.overlaps(first)
+                                    && comparison
+                                        .awareness()
+                                        .areMutuallyUnaware(first.getActor(), second.getActor()))
+                        .map(
+                            second ->
+                                comparison
+                                    .findWrongCell(cell -> suspect.coversCell(first, cell))
+                                    .map(
+                                        cell -> {
+                                          DiagnosisBuilder diagnosis =
+                                              new DiagnosisBuilder(comparison);
+                                          diagnosis.blameSection(
+                                              first, ScheduleStep.Mark.LOST_WRITE);
+                                          diagnosis.blameSection(second, ScheduleStep.Mark.NONE);
+                                          diagnosis.markHarmedCell(cell);
+                                          return diagnosis.build(
+                                              Harm.LOST_UPDATE,
+                                              "Two requests each replaced "
+                                                  + first.getName()
+                                                  + " in several commands, and it holds parts of both: "
+                                                  + Phrases.describeEnding(
+                                                      cell, suspect, comparison.listSerialRuns()));
+                                        }))));
+  }
+}
