@@ -8,6 +8,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -27,7 +30,7 @@ public final class AgentCommand implements Callable<Integer> {
   @Mixin private final BenchOptions options = new BenchOptions();
 
   @Option(names = "--rate", description = "Requests per second.")
-  private int rate = 1000;
+  private int rate = 2000;
 
   @Option(names = "--seconds", description = "Duration of one round of one variant.")
   private int seconds = 4;
@@ -66,9 +69,7 @@ public final class AgentCommand implements Callable<Integer> {
         Variant otel =
             new Variant("opentelemetry", getOtelOptions(dependencies), dependencies, seed)) {
       List<Variant> variants = new ArrayList<>(List.of(bare, raceproof, otel));
-      for (Variant variant : variants) {
-        variant.warmUp(warmupRequestCount);
-      }
+      warmUp(variants);
       for (int round = 0; round < roundCount; round++) {
         System.err.println("bench: round " + (round + 1) + " of " + roundCount);
         for (Variant variant : variants) {
@@ -79,6 +80,19 @@ public final class AgentCommand implements Callable<Integer> {
       options.printResult(
           summarize(bare.getResult(), raceproof.getResult(), otel.getResult(), dependencies));
       return checkExports(dependencies) ? 0 : 1;
+    }
+  }
+
+  private void warmUp(List<Variant> variants) throws InterruptedException, ExecutionException {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try {
+      List<Callable<Object>> loads = new ArrayList<>();
+      variants.forEach(variant -> loads.add(() -> variant.warmUp(warmupRequestCount)));
+      for (Future<?> load : executor.invokeAll(loads)) {
+        load.get();
+      }
+    } finally {
+      executor.shutdownNow();
     }
   }
 

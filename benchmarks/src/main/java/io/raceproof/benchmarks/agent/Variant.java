@@ -29,15 +29,17 @@ final class Variant implements AutoCloseable {
   Variant(String name, List<String> jvmOptions, Dependencies dependencies, long seed)
       throws IOException, InterruptedException {
     this.name = name;
+    String cpuList = dependencies.allocateCpus();
     process =
         new ServerProcess(
             port -> {
               List<String> command =
-                  new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+                  new ArrayList<>(
+                      List.of(
+                          "taskset", "-c", cpuList, System.getProperty("java.home") + "/bin/java"));
               // A fixed, touched heap keeps the heap's growth out of the resident size.
               command.addAll(
-                  List.of(
-                      "-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "-XX:ActiveProcessorCount=4"));
+                  List.of("-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC"));
               command.addAll(jvmOptions);
               command.addAll(
                   List.of(
@@ -55,8 +57,8 @@ final class Variant implements AutoCloseable {
     load = new CartLoad(dependencies, process.getPort(), seed);
   }
 
-  void warmUp(int requestCount) throws InterruptedException, ExecutionException {
-    load.sendRequests(requestCount, 0);
+  Histogram warmUp(int requestCount) throws InterruptedException, ExecutionException {
+    return load.sendRequests(requestCount, 0);
   }
 
   void measureRound(int requestCount, long intervalNanos)
