@@ -6,6 +6,7 @@ import io.raceproof.agent.hook.Hooks;
 import io.raceproof.agent.record.RecordBackend;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.replay.ReplayBackend;
+import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.agent.weave.Weaver;
 import io.raceproof.protocol.codec.Hashing;
@@ -53,6 +54,7 @@ public final class AgentInstaller {
           Redactor.DISABLED);
       hooks.add(0, ReplayBackend.HOOK);
     }
+    SiteCapture.openBacktraces(instrumentation);
     Weaver.install(instrumentation, agentJar, hooks, AgentRuntime.getBackend());
     instrumentation.addTransformer(new CallSiteTransformer(AgentRuntime.getBackend()));
   }

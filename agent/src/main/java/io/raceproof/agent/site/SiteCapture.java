@@ -2,9 +2,12 @@ package io.raceproof.agent.site;
 
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
+import java.lang.instrument.Instrumentation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +22,48 @@ public final class SiteCapture {
   private final String service;
   private final Map<String, Site> entrySites = new ConcurrentHashMap<>();
 
+  private final Map<Long, Site> sitesByStack = new ConcurrentHashMap<>();
+
   public SiteCapture(String service) {
     this.service = service;
+  }
+
+  /** Lets the agent, and not the application, read the backtrace of a {@link Throwable}. */
+  public static void openBacktraces(Instrumentation instrumentation) {
+    Map<String, Set<Module>> opens = Map.of("java.lang", Set.of(SiteCapture.class.getModule()));
+    instrumentation.redefineModule(
+        Throwable.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
   }
 
   /** Returns the site of an entry, which has no frames. */
   public Site getEntrySite(String endpoint) {
     Site site = entrySites.get(endpoint);
-    if (site == null) {
-      site = Site.of(service, endpoint, List.of());
-      if (entrySites.size() >= MAX_CACHED_SITE_COUNT) {
-        entrySites.clear();
-      }
-      entrySites.put(endpoint, site);
-    }
-    return site;
+    return site != null
+        ? site
+        : cacheSite(entrySites, endpoint, Site.of(service, endpoint, List.of()));
   }
 
   /** Returns the calling thread's site inside the entry at {@code entrySite}. */
   public Site captureSite(Site entrySite) {
-    List<CodeFrame> frames = captureFrames();
-    return Site.of(
-        service, entrySite.endpoint(), frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT)));
+    Throwable stack = new Throwable();
+    Long key = Backtraces.hashStack(stack) + entrySite.id();
+    Site site = sitesByStack.get(key);
+    if (site != null) {
+      return site;
+    }
+    List<CodeFrame> frames = resolveFrames(stack);
+    return cacheSite(
+        sitesByStack,
+        key,
+        Site.of(
+            service,
+            entrySite.endpoint(),
+            frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT))));
   }
 
   /** Returns the outermost application method on the stack, or null if there is none. */
   public static @Nullable String findOutermostMethod() {
-    List<CodeFrame> frames = captureFrames();
+    List<CodeFrame> frames = resolveFrames(new Throwable());
     if (frames.isEmpty()) {
       return null;
     }
@@ -54,20 +72,30 @@ public final class SiteCapture {
   }
 
   /** Returns the current task's application frames, innermost first. */
-  public static List<CodeFrame> captureFrames() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .takeWhile(frame -> !frame.getClassName().startsWith(TASK_BOUNDARY))
-                    .filter(frame -> CodeOwner.isStableApplicationClass(frame.getClassName()))
-                    .map(
-                        frame ->
-                            new CodeFrame(
-                                frame.getClassName(),
-                                frame.getMethodName(),
-                                Objects.requireNonNullElse(frame.getFileName(), ""),
-                                Math.max(0, frame.getLineNumber())))
-                    .toList());
+  private static List<CodeFrame> resolveFrames(Throwable stack) {
+    List<CodeFrame> frames = new ArrayList<>();
+    for (StackTraceElement frame : stack.getStackTrace()) {
+      if (frame.getClassName().startsWith(TASK_BOUNDARY)) {
+        break;
+      }
+      if (CodeOwner.isStableApplicationClass(frame.getClassName())) {
+        String fileName = Objects.requireNonNullElse(frame.getFileName(), "");
+        frames.add(
+            new CodeFrame(
+                frame.getClassName(),
+                frame.getMethodName(),
+                fileName,
+                Math.max(0, frame.getLineNumber())));
+      }
+    }
+    return frames;
+  }
+
+  private static <K> Site cacheSite(Map<K, Site> cache, K key, Site site) {
+    if (cache.size() >= MAX_CACHED_SITE_COUNT) {
+      cache.clear();
+    }
+    cache.put(key, site);
+    return site;
   }
 }
