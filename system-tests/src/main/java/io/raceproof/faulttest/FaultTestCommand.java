@@ -104,7 +104,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST",
       description =
-          "Loads and checks the running cluster with these collectors, whose faults you inject yourself. Needs --credentials.")
+          "Loads and checks a new cluster with these collectors, whose faults you inject yourself. Needs --credentials.")
   List<String> hosts = new ArrayList<>();
 
   @Option(

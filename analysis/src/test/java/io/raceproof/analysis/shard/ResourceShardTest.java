@@ -3,6 +3,7 @@ package io.raceproof.analysis.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.analysis.shard.AccessHistory.Request;
+import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventId;
@@ -12,7 +13,9 @@ import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -244,6 +247,36 @@ class ResourceShardTest {
             witness ->
                 witness.first().traceId() == delayed.traceId
                     && witness.anomaly() == Anomaly.OVERWRITTEN_READ);
+  }
+
+  @Test
+  void lostUpdateBehindTheWatermarkIsFoundInAnyArrivalOrder() {
+    for (int seed = 0; seed < 300; seed++) {
+      AccessHistory delayed = new AccessHistory(1 << 20);
+      Request first = delayed.startRequest(KEY, 0);
+      Request second = delayed.startRequest(KEY, 0);
+      first.addRead(1, 100);
+      second.addRead(1, 100);
+      delayed.startRequest(KEY, 20).addRead(20, 100);
+      first.addWrite(40, 99);
+      second.addWrite(60, 98);
+      Collections.shuffle(delayed.accesses, new Random(seed));
+      long millis = 0;
+      for (AccessRecord access : delayed.accesses) {
+        millis += 4000;
+        delayed.shard.advanceTo(AccessHistory.toMicros(millis));
+        delayed.shard.addAccess(access);
+      }
+      delayed.shard.advanceTo(AccessHistory.toMicros(50_000));
+
+      assertThat(delayed.witnesses)
+          .as("seed %d", seed)
+          .anyMatch(
+              witness ->
+                  witness.first().traceId() == first.traceId
+                      && witness.second().traceId() == second.traceId
+                      && witness.signature().firstSiteId() == AccessHistory.WRITE_SITE);
+    }
   }
 
   @Test

@@ -120,7 +120,7 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
             .anyMatch(
                 batch ->
                     batch.acknowledgedMicros()
-                        > Math.max(conflict.endMicros(), batch.header().createdMicros())
+                        > Math.max(conflict.endMicros(), batch.getEarliestMicros())
                             + 10 * Micros.SECOND);
   }
 

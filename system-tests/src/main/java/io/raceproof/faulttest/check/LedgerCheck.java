@@ -21,7 +21,7 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
   /** Requires each sample to balance, and to claim no more than had been sent. */
   void checkSamples() {
     for (History.StatusSample sample : index.getHistory().statusSamples()) {
-      checkBalance("the cluster", sample.events(), Long.MAX_VALUE, sample);
+      checkBalance("the cluster", sample.events(), index.getHistory().batches(), sample);
       index
           .getBatchesByEmitter()
           .forEach(
@@ -30,13 +30,7 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
                       .ifPresent(
                           counts ->
                               checkBalance(
-                                  batches.get(0).origin().instanceId(),
-                                  counts,
-                                  batches.stream()
-                                      .filter(batch -> batch.forwardedMicros() <= sample.micros())
-                                      .mapToLong(batch -> batch.header().eventCount())
-                                      .sum(),
-                                  sample)));
+                                  batches.get(0).origin().instanceId(), counts, batches, sample)));
     }
   }
 
@@ -168,11 +162,19 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
   }
 
   private void checkBalance(
-      String subject, EventCounts counts, long forwardedCount, History.StatusSample sample) {
+      String subject,
+      EventCounts counts,
+      List<History.SentBatch> batches,
+      History.StatusSample sample) {
+    long forwardedCount =
+        batches.stream()
+            .filter(batch -> batch.forwardedMicros() <= sample.micros())
+            .mapToLong(batch -> batch.header().eventCount())
+            .sum();
     if (counts.emitted()
             != counts.acknowledged() + counts.buffered() + counts.sampledOut() + counts.dropped()
         || counts.acknowledged() != counts.analyzed() + counts.pending()
-        || counts.analyzed() > forwardedCount
+        || counts.acknowledged() > forwardedCount
         || counts.toMap().values().stream().anyMatch(count -> count < 0)) {
       violations.accept(
           Violation.Rule.LEDGER_BALANCES.createViolation(
@@ -181,7 +183,7 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
                   + counts.toMap()
                   + " at "
                   + index.describeTime(sample.micros())
-                  + (counts.analyzed() > forwardedCount
+                  + (counts.acknowledged() > forwardedCount
                       ? ", when it had sent " + forwardedCount
                       : "")));
     }

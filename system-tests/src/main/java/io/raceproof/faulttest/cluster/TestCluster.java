@@ -134,7 +134,7 @@ public final class TestCluster implements AutoCloseable {
         .environment()
         .merge(
             "RACEPROOF_JAVA_OPTS",
-            "-Xmx512m -XX:-UsePerfData -XX:+UseSerialGC -XX:TieredStopAtLevel=1 --add-opens=java.base/java.io=ALL-UNNAMED -javaagent:"
+            "-Xmx1g -XX:-UsePerfData -XX:+UseSerialGC --add-opens=java.base/java.io=ALL-UNNAMED -javaagent:"
                 + Installation.getCurrent()
                     .root()
                     .resolve("system-tests/target/raceproof-system-tests.jar")

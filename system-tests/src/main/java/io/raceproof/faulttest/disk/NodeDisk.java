@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -68,18 +67,15 @@ public record NodeDisk(Path root) {
    * Drops the writes that were never synced, tears the oldest of each file, and returns their
    * count.
    */
-  public Map<Path, Integer> dropUnsyncedWrites(Random random) throws IOException {
-    Map<Path, Integer> writeCounts = new TreeMap<>();
+  public int dropUnsyncedWrites(Random random) throws IOException {
+    int writeCount = 0;
     for (Path file : listFiles()) {
       Path undoFile = getUndoFile(readInode(file));
       if (Files.exists(undoFile)) {
-        writeCounts.put(
-            file.getFileName(),
-            new UndoLog(undoFile).revertWrites(file, SECTOR_BYTES * random.nextInt(3)));
+        writeCount += new UndoLog(undoFile).revertWrites(file, SECTOR_BYTES * random.nextInt(3));
       }
     }
-    writeCounts.values().removeIf(count -> count == 0);
-    return writeCounts;
+    return writeCount;
   }
 
   /** Overwrites up to one sector of a recently written file with random bytes, and describes it. */

@@ -72,6 +72,14 @@ public record History(
       return counts.stream().mapToLong(SecondCount::eventCount).sum();
     }
 
+    /** Returns the start of the first event's second or, without events, the time of creation. */
+    public long getEarliestMicros() {
+      return counts.stream()
+          .mapToLong(count -> count.epochSecond() * Micros.SECOND)
+          .min()
+          .orElse(header.createdMicros());
+    }
+
     SentBatch withEarliestTimes(long forwarded, long acknowledged) {
       return new SentBatch(
           header,

@@ -9,6 +9,7 @@ import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.Polling;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +43,11 @@ public final class RaceDriver implements AutoCloseable {
   private static final int FIRST_PORT = 8080;
 
   private static final int REDIS_PORT = 6379;
+
+  /** The jars of the service, of Jedis and of its dependencies. */
+  private static final Pattern SERVICE_JAR =
+      Pattern.compile(
+          "(system-tests|redis\\.clients|commons-pool2|gson|org\\.json|slf4j-api|slf4j-simple)[^/]*$");
 
   private final Recorder recorder;
   private final List<Process> processes = new ArrayList<>();
@@ -182,7 +190,10 @@ public final class RaceDriver implements AutoCloseable {
         "-XX:TieredStopAtLevel=1",
         agentOptions,
         "-cp",
-        System.getProperty("java.class.path"),
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getProperty("java.class.path"))
+            .filter(SERVICE_JAR.asPredicate())
+            .collect(Collectors.joining(File.pathSeparator)),
         AccountService.class.getName(),
         FIRST_PORT + instance,
         REDIS_PORT);

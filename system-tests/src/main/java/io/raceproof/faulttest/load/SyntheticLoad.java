@@ -39,14 +39,11 @@ public final class SyntheticLoad implements AutoCloseable {
   private volatile long eventsPerSecond;
   private volatile boolean stopped;
 
-  /**
-   * Connects the emitters. Ids derive from {@code seed} and the time, so that runs can share a
-   * cluster.
-   */
+  /** Connects the emitters. */
   public SyntheticLoad(List<String> collectorAddresses, Recorder recorder, long seed)
       throws IOException {
     this.recorder = recorder;
-    random = new Random(seed ^ Micros.readClock());
+    random = new Random(seed);
     for (int index = 0; index < EMITTER_COUNT; index++) {
       Origin origin = SyntheticService.createOrigin(random.nextLong(), index);
       instanceIds.add(origin.instanceId());
@@ -84,7 +81,7 @@ public final class SyntheticLoad implements AutoCloseable {
 
   private void generateEvents() {
     long previousMicros = Micros.readClock();
-    for (long probeIndex = previousMicros / 1000; !stopped; probeIndex++) {
+    for (long probeIndex = 0; !stopped; probeIndex++) {
       String key = ConflictKeys.formatProbeKey(probeIndex);
       long startMicros = Micros.readClock();
       // The key in the path gives the probe its own code sites, and thus its own finding.

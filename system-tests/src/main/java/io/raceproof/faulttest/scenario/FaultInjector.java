@@ -89,7 +89,7 @@ final class FaultInjector {
       }
       case POWER_LOSS -> {
         node.killProcess();
-        return target + ", losing the writes " + node.getDisk().dropUnsyncedWrites(random) + ",";
+        return target + ", losing " + node.getDisk().dropUnsyncedWrites(random) + " writes,";
       }
       case CORRUPT_SECTOR -> {
         return target + ", " + stopForDiskLoss(node).corruptSector(random) + ",";
