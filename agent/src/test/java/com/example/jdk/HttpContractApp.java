@@ -1,5 +1,6 @@
 package com.example.jdk;
 
+import java.util.concurrent.FutureTask;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -49,6 +50,14 @@ public final class HttpContractApp {
                   }
                 }));
     server.createContext("/call", HttpContractApp::sendCall);
+    server.createContext("/exit", exchange -> {
+      respond(exchange, 200, "exiting");
+      Runtime.getRuntime().addShutdownHook(new Thread(new FutureTask<>(() -> {
+        Thread.sleep(500);
+        return Client.URL_CONNECTION.post(markUrl, "");
+      })));
+      System.exit(0);
+    });
     server.setExecutor(POOL);
     server.start();
     System.out.println("port " + server.getAddress().getPort());

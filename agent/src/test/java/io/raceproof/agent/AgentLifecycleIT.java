@@ -62,6 +62,15 @@ class AgentLifecycleIT {
   }
 
   @Test
+  void recordsRequestsServedDuringAGracefulShutdown() throws Exception {
+    try (HttpApp app = new HttpApp(startApp("-ea"))) {
+      app.post("/exit", "");
+
+      assertThat(app.getJvm().waitForExit()).anyMatch(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/mark"));
+    }
+  }
+
+  @Test
   void secondCopyOfTheAgentDoesNothing() throws Exception {
     Path copy =
         Files.copy(

@@ -30,7 +30,10 @@ public interface Backend extends UnwatchedCounter {
     return true;
   }
 
-  /** Whether this is replay mode. The methods below are called only if it is. */
+  /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
+default void shutDown() {}
+
+/** Whether this is replay mode. The methods below are called only if it is. */
   default boolean isReplay() {
     return false;
   }

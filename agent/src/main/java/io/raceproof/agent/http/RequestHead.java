@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param uri the raw path and query, before redaction
  */
 public record RequestHead(String target, String method, String uri, HeaderCapture headers) {
-  /** Describes a call to the absolute URI {@code url}. */
+  private static final EndpointTree ENDPOINTS = new EndpointTree();
+
+/** Describes a call to the absolute URI {@code url}. */
   public static RequestHead forCall(String method, URI url, HeaderCapture headers) {
     int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
     String authority = url.getRawAuthority();
@@ -41,7 +43,7 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
     int queryIndex = uri.indexOf('?');
     return method
         + " "
-        + KeyPattern.inferPattern(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
+        + ENDPOINTS.generalizePath(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
   }
 
   Operation createOperation(HttpBody body, Bytes response, Completion completion) {

@@ -20,12 +20,11 @@ public final class RecordBackend implements Backend {
   private static final long KILL_SWITCH_POLL_NANOS = 200_000_000;
 
   private final Origin origin;
-  private final EventBuffer buffer;
+  private final Emitter emitter;
+private final EventBuffer buffer;
   private volatile boolean enabled = true;
 
-  private RecordBackend(Origin origin, EventBuffer buffer) {
-    this.origin = origin;
-    this.buffer = buffer;
+  private RecordBackend(Origin origin, Emitter emitter) { this.origin = origin; this.emitter = emitter; buffer = emitter.getBuffer();
   }
 
   public static RecordBackend start(Origin origin) throws IOException {
@@ -40,8 +39,9 @@ public final class RecordBackend implements Backend {
                 collectors,
                 AgentSettings.getCredentialsDirectory(),
                 EmitterSettings.DEFAULT_BUFFER_BYTES));
-    Runtime.getRuntime().addShutdownHook(new Thread(emitter::close, "raceproof-shutdown"));
-    RecordBackend backend = new RecordBackend(origin, emitter.getBuffer());
+    // The JVM skips the phase that ends in shutDown() unless some hook is registered.
+Runtime.getRuntime().addShutdownHook(new Thread("raceproof-shutdown"));
+    RecordBackend backend = new RecordBackend(origin, emitter);
     Path killSwitchFile = AgentSettings.getKillSwitchFile();
     if (killSwitchFile != null) {
       backend.enabled = !Files.exists(killSwitchFile);
@@ -73,8 +73,9 @@ public final class RecordBackend implements Backend {
     return buffer.beginCommand(keyHashes)::end;
   }
 
-  @Override
-  public boolean isEnabled() {
+  @Override public void shutDown() { emitter.close(); }
+
+@Override public boolean isEnabled() {
     return enabled;
   }
 

@@ -1,5 +1,10 @@
 package io.raceproof.agent.hook;
 
+import io.raceproof.protocol.clock.CausalContext;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.agent.testing.HttpApp;
@@ -73,6 +78,15 @@ abstract class HttpServerContract {
             recorded.equals(HttpBody.of(Bytes.ofUtf8("unread")))
                 || (leftToCaller && recorded.capture() == HttpBody.Capture.TRUNCATED))
         .isTrue();
+  }
+
+  @Test
+  void callerWithoutAnAgentStartsATraceAndGetsNoContext() throws Exception {
+    HttpRequest request = HttpRequest.newBuilder(URI.create(app.getUrl() + "/orders/77")).header("Content-Type", "text/plain").POST(HttpRequest.BodyPublishers.ofString("x")).build();
+    HttpResponse<Void> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.discarding());
+
+    assertThat(response.headers().firstValue(CausalContext.HEADER_NAME)).isEmpty();
+    assertThat(app.waitForEvent(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/orders/77")).getPath()).isEqualTo(StepPath.of(0));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.concurrent;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
@@ -48,6 +49,12 @@ final class ThreadAdvice {
     if (!thread.isAlive()) {
       Joins.join(thread);
     }
+  }
+
+  @After(type = "java.lang.ApplicationShutdownHooks", method = "runHooks")
+  static void endProcess() {
+    Tracer.endThread();
+    AgentRuntime.getBackend().shutDown();
   }
 
   private static boolean isStartedByApplication() {

@@ -1,0 +1,68 @@
+package io.raceproof.agent.http;
+
+import io.raceproof.protocol.event.KeyPattern;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+/**
+ * Bounds the number of inferred endpoints when ids are words, as in {@code /carts/ann}. Once a
+ * position in the path has had too many distinct segments, every segment there is an id.
+ * Thread-safe.
+ */
+final class EndpointTree {
+  private static final int MAX_FIRST_SEGMENT_COUNT = 1024;
+  private static final int MAX_SEGMENT_COUNT = 32;
+  private static final int MAX_NODE_COUNT = 16_384;
+  private static final int MAX_DEPTH = 16;
+
+  private final Node root = new Node();
+  private final Map<String, String> generalizedPaths = new ConcurrentHashMap<>();
+  private int nodeCount;
+
+  private static final class Node {
+    final Map<String, Node> children = new HashMap<>();
+    boolean holdsIds;
+
+    int countDescendants() {
+      return children.values().stream().mapToInt(child -> 1 + child.countDescendants()).sum();
+    }
+  }
+
+  /** Returns {@code path} with its ids replaced by {@link KeyPattern#PLACEHOLDER}. */
+  String generalizePath(String path) {
+    String pattern = KeyPattern.inferPattern(path);
+    String generalized = generalizedPaths.get(pattern);
+    return generalized == null ? addPattern(pattern) : generalized;
+  }
+
+  private synchronized String addPattern(String pattern) {
+    String[] segments = pattern.split("/", -1);
+    StringBuilder generalized = new StringBuilder();
+    Node node = root;
+    for (int index = 1; index < Math.min(segments.length, MAX_DEPTH); index++) {
+      String segment = generalizeSegment(node, segments[index]);
+      if (!node.children.containsKey(segment)) {
+        nodeCount++;
+      }
+      node = node.children.computeIfAbsent(segment, unused -> new Node());
+      generalized.append('/').append(segment);
+    }
+    if (generalizedPaths.size() >= MAX_NODE_COUNT) {
+      generalizedPaths.clear();
+    }
+    generalizedPaths.put(pattern, generalized.toString());
+    return generalized.toString();
+  }
+
+  private String generalizeSegment(Node parent, String segment) {
+    int limit = parent == root ? MAX_FIRST_SEGMENT_COUNT : MAX_SEGMENT_COUNT;
+    boolean full = parent.children.size() >= limit || nodeCount >= MAX_NODE_COUNT;
+    if (full && !parent.holdsIds && !parent.children.containsKey(segment)) {
+      nodeCount -= parent.countDescendants();
+      parent.children.clear();
+      parent.holdsIds = true;
+      generalizedPaths.clear();
+    }
+    return parent.holdsIds ? KeyPattern.PLACEHOLDER : segment;
+  }
+}
