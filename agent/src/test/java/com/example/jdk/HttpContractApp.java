@@ -1,6 +1,5 @@
 package com.example.jdk;
 
-import java.util.concurrent.FutureTask;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 
 /** Implements the server contract on the JDK's server, and sends calls through each client. */
 public final class HttpContractApp {
@@ -50,14 +50,20 @@ public final class HttpContractApp {
                   }
                 }));
     server.createContext("/call", HttpContractApp::sendCall);
-    server.createContext("/exit", exchange -> {
-      respond(exchange, 200, "exiting");
-      Runtime.getRuntime().addShutdownHook(new Thread(new FutureTask<>(() -> {
-        Thread.sleep(500);
-        return Client.URL_CONNECTION.post(markUrl, "");
-      })));
-      System.exit(0);
-    });
+    server.createContext(
+        "/exit",
+        exchange -> {
+          respond(exchange, 200, "exiting");
+          Runtime.getRuntime()
+              .addShutdownHook(
+                  new Thread(
+                      new FutureTask<>(
+                          () -> {
+                            Thread.sleep(500);
+                            return Client.URL_CONNECTION.post(markUrl, "");
+                          })));
+          System.exit(0);
+        });
     server.setExecutor(POOL);
     server.start();
     System.out.println("port " + server.getAddress().getPort());

@@ -66,7 +66,8 @@ class AgentLifecycleIT {
     try (HttpApp app = new HttpApp(startApp("-ea"))) {
       app.post("/exit", "");
 
-      assertThat(app.getJvm().waitForExit()).anyMatch(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/mark"));
+      assertThat(app.getJvm().waitForExit())
+          .anyMatch(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/mark"));
     }
   }
 

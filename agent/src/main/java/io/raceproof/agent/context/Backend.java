@@ -31,9 +31,9 @@ public interface Backend extends UnwatchedCounter {
   }
 
   /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
-default void shutDown() {}
+  default void shutDown() {}
 
-/** Whether this is replay mode. The methods below are called only if it is. */
+  /** Whether this is replay mode. The methods below are called only if it is. */
   default boolean isReplay() {
     return false;
   }

@@ -22,7 +22,8 @@ public final class Hooks {
               ROOT + "concurrent",
               "java.util.concurrent.",
               "java.util.Timer",
-              "java.lang.ApplicationShutdownHooks", "java.lang.Thread",
+              "java.lang.ApplicationShutdownHooks",
+              "java.lang.Thread",
               "java.lang.VirtualThread"),
           Hook.forBootstrap(
               "redis-consumer", ROOT + "redis", "java.util.concurrent.CompletableFuture"),

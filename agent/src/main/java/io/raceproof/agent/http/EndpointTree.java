@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Bounds the number of inferred endpoints when ids are words, as in {@code /carts/ann}. Once a
  * position in the path has had too many distinct segments, every segment there is an id.

@@ -3,7 +3,6 @@ package io.raceproof.agent.http;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.HttpBody;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record RequestHead(String target, String method, String uri, HeaderCapture headers) {
   private static final EndpointTree ENDPOINTS = new EndpointTree();
 
-/** Describes a call to the absolute URI {@code url}. */
+  /** Describes a call to the absolute URI {@code url}. */
   public static RequestHead forCall(String method, URI url, HeaderCapture headers) {
     int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
     String authority = url.getRawAuthority();

@@ -21,10 +21,13 @@ public final class RecordBackend implements Backend {
 
   private final Origin origin;
   private final Emitter emitter;
-private final EventBuffer buffer;
+  private final EventBuffer buffer;
   private volatile boolean enabled = true;
 
-  private RecordBackend(Origin origin, Emitter emitter) { this.origin = origin; this.emitter = emitter; buffer = emitter.getBuffer();
+  private RecordBackend(Origin origin, Emitter emitter) {
+    this.origin = origin;
+    this.emitter = emitter;
+    buffer = emitter.getBuffer();
   }
 
   public static RecordBackend start(Origin origin) throws IOException {
@@ -40,7 +43,7 @@ private final EventBuffer buffer;
                 AgentSettings.getCredentialsDirectory(),
                 EmitterSettings.DEFAULT_BUFFER_BYTES));
     // The JVM skips the phase that ends in shutDown() unless some hook is registered.
-Runtime.getRuntime().addShutdownHook(new Thread("raceproof-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread("raceproof-shutdown"));
     RecordBackend backend = new RecordBackend(origin, emitter);
     Path killSwitchFile = AgentSettings.getKillSwitchFile();
     if (killSwitchFile != null) {
@@ -73,9 +76,13 @@ Runtime.getRuntime().addShutdownHook(new Thread("raceproof-shutdown"));
     return buffer.beginCommand(keyHashes)::end;
   }
 
-  @Override public void shutDown() { emitter.close(); }
+  @Override
+  public void shutDown() {
+    emitter.close();
+  }
 
-@Override public boolean isEnabled() {
+  @Override
+  public boolean isEnabled() {
     return enabled;
   }
 

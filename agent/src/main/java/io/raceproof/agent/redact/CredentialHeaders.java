@@ -28,7 +28,10 @@ final class CredentialHeaders {
   private CredentialHeaders() {}
 
   static boolean isCredential(String name) {
-    return containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
+    return switch (name) {
+      case "host", "accept", "accept-encoding", "content-type", "user-agent" -> false;
+      default -> containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
+    };
   }
 
   static String redact(String name, String value, Tokenizer tokenizer) {

@@ -63,6 +63,9 @@ public final class Redactor {
 
   /** As {@link #redactValue}, for a key, a URI or other text. */
   public String redactText(String text) {
+    if (!mayHoldSecret(text)) {
+      return text;
+    }
     byte[] original = text.getBytes(StandardCharsets.UTF_8);
     byte[] redacted = redactValue(original);
     return redacted == original ? text : new String(redacted, StandardCharsets.UTF_8);
@@ -89,6 +92,18 @@ public final class Redactor {
       return CredentialHeaders.redact(name, value, tokenizer);
     }
     return redactText(value);
+  }
+
+  private static boolean mayHoldSecret(String text) {
+    int digitCount = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '=' || character == '"') {
+        return true;
+      }
+      digitCount += CardNumbers.isDigit(character) ? 1 : 0;
+    }
+    return digitCount >= CardNumbers.MIN_DIGIT_COUNT;
   }
 
   /** A card number gets the same token inside a redacted field as anywhere else. */

@@ -1,14 +1,10 @@
 package io.raceproof.agent.hook;
 
-import io.raceproof.protocol.clock.CausalContext;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.agent.testing.HttpApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
@@ -18,6 +14,10 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -82,11 +82,19 @@ abstract class HttpServerContract {
 
   @Test
   void callerWithoutAnAgentStartsATraceAndGetsNoContext() throws Exception {
-    HttpRequest request = HttpRequest.newBuilder(URI.create(app.getUrl() + "/orders/77")).header("Content-Type", "text/plain").POST(HttpRequest.BodyPublishers.ofString("x")).build();
-    HttpResponse<Void> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.discarding());
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(app.getUrl() + "/orders/77"))
+            .header("Content-Type", "text/plain")
+            .POST(HttpRequest.BodyPublishers.ofString("x"))
+            .build();
+    HttpResponse<Void> response =
+        HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.discarding());
 
     assertThat(response.headers().firstValue(CausalContext.HEADER_NAME)).isEmpty();
-    assertThat(app.waitForEvent(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/orders/77")).getPath()).isEqualTo(StepPath.of(0));
+    assertThat(
+            app.waitForEvent(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/orders/77"))
+                .getPath())
+        .isEqualTo(StepPath.of(0));
   }
 
   @Test

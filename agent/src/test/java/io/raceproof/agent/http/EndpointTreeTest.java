@@ -1,9 +1,11 @@
 package io.raceproof.agent.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class EndpointTreeTest {
   private final EndpointTree tree = new EndpointTree();
 

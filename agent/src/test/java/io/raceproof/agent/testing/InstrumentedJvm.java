@@ -26,7 +26,8 @@ import org.awaitility.core.ConditionTimeoutException;
 /**
  * A child JVM that runs a test application under the shaded agent, with a collector of its own. The
  * application must be outside {@code io.raceproof}, which the agent never instruments. The system
- * property {@code test.java.home} selects another JDK, and {@code test.jvm.options} adds options before the agent's.
+ * property {@code test.java.home} selects another JDK, and {@code test.jvm.options} adds options
+ * before the agent's.
  */
 public final class InstrumentedJvm implements AutoCloseable {
   public static final Path AGENT_TARGET =
@@ -73,8 +74,9 @@ public final class InstrumentedJvm implements AutoCloseable {
                 "-javaagent:" + AGENT_TARGET.resolve("raceproof-agent.jar"),
                 "-Draceproof.service=test",
                 "-Draceproof.collectors=" + collector.getAddress()));
-    Optional.ofNullable(System.getProperty("test.jvm.options")).ifPresent(options -> command.addAll(1, List.of(options.split(" ", -1))));
-command.addAll(javaArguments);
+    Optional.ofNullable(System.getProperty("test.jvm.options"))
+        .ifPresent(options -> command.addAll(1, List.of(options.split(" ", -1))));
+    command.addAll(javaArguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(environment);
     process = builder.start();

@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.jdkclient;
 
 import io.raceproof.agent.context.Call;
 import io.raceproof.agent.context.Joins;
+import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -12,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Records the calls of {@code java.net.http}, at the method behind both send and sendAsync. */
@@ -23,9 +25,12 @@ final class HttpClientAdvice {
 
   private HttpClientAdvice() {}
 
-  @Before(type = CLIENT, method = SEND, replaceArgument = 0)
+  @Before(
+      type = CLIENT,
+      method = {"send", SEND},
+      replaceArgument = 0)
   static HttpRequest startCall(@Argument(0) HttpRequest request) {
-    Call call = Call.begin();
+    Call call = request instanceof TracedRequest ? null : Call.begin();
     return call == null ? request : new TracedRequest(request, call);
   }
 
@@ -37,10 +42,22 @@ final class HttpClientAdvice {
         : handler;
   }
 
+  @After(type = CLIENT, method = "send")
+  static void endCall(@Argument(0) HttpRequest request, @Thrown @Nullable Throwable failure) {
+    if (request instanceof TracedRequest traced) {
+      if (failure == null) {
+        Tracer.join(traced.getExchange());
+      } else {
+        traced.getExchange().fail(failure);
+      }
+    }
+  }
+
   @After(type = CLIENT, method = SEND)
   @SuppressWarnings("FutureReturnValueIgnored")
   static void observeResult(
       @Argument(0) HttpRequest request,
+      @Argument(3) @Nullable Executor asyncExecutor,
       @Return @Nullable CompletableFuture<?> response,
       @Thrown @Nullable Throwable thrown) {
     if (!(request instanceof TracedRequest traced)) {
@@ -51,7 +68,9 @@ final class HttpClientAdvice {
       exchange.fail(Objects.requireNonNull(thrown));
       return;
     }
-    Joins.attach(response, exchange);
+    if (asyncExecutor != null) {
+      Joins.attach(response, exchange);
+    }
     response.whenComplete(
         (result, failure) -> {
           if (failure != null) {

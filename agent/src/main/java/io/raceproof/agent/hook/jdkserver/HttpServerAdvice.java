@@ -38,7 +38,9 @@ final class HttpServerAdvice {
 
   @Before(type = CHAIN, method = "doFilter")
   static @Nullable Handling startExchange(@Argument(0) HttpExchange http) {
-    if (EXCHANGES.get(http.getResponseHeaders()) != null
+    // The chain calls itself once for each filter, possibly on another thread.
+    if (Tracer.isInsideEntry()
+        || EXCHANGES.get(http.getResponseHeaders()) != null
         || !AgentRuntime.getBackend().isEnabled()) {
       return null;
     }
