@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The whole path on the demo fleet: agent, cluster, reports, and bundles rerun on both builds. */
 class FleetVerifyIT {
@@ -22,20 +24,37 @@ class FleetVerifyIT {
 
   @Test
   void reportsEveryBugAndEachBundleSeparatesTheBuilds() throws Exception {
-    String output =
-        runScript(
-            0,
-            "fleet",
+    verifyFleet(3, 5, "--demo");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"postgresql, hibernate, row", "mariadb, mybatis, order-count"})
+  void provesSqlRaceAndClearsItsSerializableTwin(String engine, String library, String scenario)
+      throws Exception {
+    verifyFleet(
+        1,
+        1,
+        "--demo",
+        "--sql=" + engine,
+        "--sql-library=" + library,
+        "--flows=" + scenario + "/read-committed," + scenario + "/serializable");
+  }
+
+  private void verifyFleet(int bugCount, int twinCount, String... selection) throws Exception {
+    Stream<String> arguments =
+        Stream.of(
             "verify",
-            "--demo",
             "--seconds=5",
             "--json",
             "--export-bundles=" + directory.resolve("bundles"),
             "--data-dir=" + directory);
+    String output =
+        runScript(
+            0, "fleet", Stream.concat(arguments, Stream.of(selection)).toArray(String[]::new));
     JsonNode score = new ObjectMapper().readTree(output);
-    assertThat(score.required("planted").asInt()).isEqualTo(3);
-    assertThat(score.required("found").asInt()).isEqualTo(3);
-    assertThat(score.required("safe").asInt()).isEqualTo(5);
+    assertThat(score.required("planted").asInt()).isEqualTo(bugCount);
+    assertThat(score.required("found").asInt()).isEqualTo(bugCount);
+    assertThat(score.required("safe").asInt()).isEqualTo(twinCount);
     assertThat(score.required("false_reports").asInt()).isZero();
     assertThat(score.required("gateway_calls_from_replay").asInt()).isZero();
 
@@ -44,7 +63,7 @@ class FleetVerifyIT {
       bundles = files.map(Path::toString).toList();
     }
 
-    assertThat(bundles).hasSize(3);
+    assertThat(bundles).hasSize(bugCount);
     for (String bundle : bundles) {
       runScript(
           1, "raceproof", "replay", bundle, "--config=" + directory.resolve("raceproof.json"));

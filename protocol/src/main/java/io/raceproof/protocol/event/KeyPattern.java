@@ -1,7 +1,6 @@
 package io.raceproof.protocol.event;
 
 import io.raceproof.protocol.codec.Hashing;
-import java.util.regex.Pattern;
 
 /**
  * Generalizes a key or URL path by replacing its ids with {@code {}}. A pure function of the text,
@@ -15,11 +14,6 @@ public final class KeyPattern {
   private static final int MIN_HEX_ID_LENGTH = 8;
   private static final int MIN_WORD_LENGTH = 3;
 
-  /** In the key of a SQL row or predicate, such as {@code users:name=ann}, every value is an id. */
-  private static final Pattern SQL_KEY_PREFIX = Pattern.compile("[\\w.]+:\\w+=");
-
-  private static final Pattern SQL_VALUE = Pattern.compile("=.*?(?=,\\w+=|\\z)", Pattern.DOTALL);
-
   private KeyPattern() {}
 
   public static long hashPattern(String key) {
@@ -27,8 +21,9 @@ public final class KeyPattern {
   }
 
   public static String inferPattern(String key) {
-    if (key.indexOf('=') > 0 && SQL_KEY_PREFIX.matcher(key).lookingAt()) {
-      return SQL_VALUE.matcher(key).replaceAll("=" + PLACEHOLDER);
+    int columnEnd = key.indexOf('=') < 0 ? -1 : findColumnEnd(key, key.indexOf(':'));
+    if (columnEnd > 0 && key.lastIndexOf('/', columnEnd) < 0) {
+      return inferSqlPattern(key, columnEnd);
     }
     StringBuilder pattern = new StringBuilder(key.length());
     int start = 0;
@@ -45,6 +40,33 @@ public final class KeyPattern {
   }
 
   /** Keeps the words around an id, as in {@code stock_42_count}. An email address has none. */
+  /** In the key of a SQL row or predicate, such as {@code users:name=ann}, every value is an id. */
+  private static String inferSqlPattern(String key, int firstColumnEnd) {
+    StringBuilder pattern =
+        new StringBuilder().append(key, 0, firstColumnEnd + 1).append(PLACEHOLDER);
+    for (int comma = key.indexOf(',', firstColumnEnd);
+        comma >= 0;
+        comma = key.indexOf(',', comma + 1)) {
+      int columnEnd = findColumnEnd(key, comma);
+      if (columnEnd > 0) {
+        pattern.append(key, comma, columnEnd + 1).append(PLACEHOLDER);
+      }
+    }
+    return pattern.toString();
+  }
+
+  /** Returns the index of the {@code =} that ends a name after {@code separatorIndex}, or -1. */
+  private static int findColumnEnd(String key, int separatorIndex) {
+    int index = separatorIndex + 1;
+    while (index < key.length()
+        && (Character.isLetterOrDigit(key.charAt(index)) || key.charAt(index) == '_')) {
+      index++;
+    }
+    return separatorIndex > 0 && index > separatorIndex + 1 && key.startsWith("=", index)
+        ? index
+        : -1;
+  }
+
   private static void appendSegment(String key, int start, int end, StringBuilder pattern) {
     if (isEmailAddress(key, start, end)) {
       pattern.append(PLACEHOLDER);

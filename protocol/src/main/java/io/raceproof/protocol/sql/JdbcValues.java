@@ -18,15 +18,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts JDBC parameters and cells, so that a stored parameter equals the cell read back. */
 public final class JdbcValues {
-  private static final Pattern TIMESTAMP =
-      Pattern.compile(
-          "(\\d{4}-[01]\\d-[0-3]\\d)(?<!-00) (\\d\\d:\\d\\d:\\d\\d(?:\\.\\d+)?)([-+][\\d:]+)?");
+  private static final int SECONDS_END = "yyyy-MM-dd HH:mm:ss".length();
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuu-MM-dd HH:mm:ss")
@@ -156,14 +152,22 @@ public final class JdbcValues {
   }
 
   private static SqlValue parseTimestamp(String text) {
-    Matcher parts = TIMESTAMP.matcher(text);
-    if (!parts.matches()) {
+    if (text.length() < SECONDS_END
+        || text.charAt(SECONDS_END - 3) != ':'
+        || text.startsWith("0000")
+        || !Character.isDigit(text.charAt(text.length() - 1))) {
       return SqlValue.ofText(text);
     }
-    LocalDateTime time = LocalDateTime.parse(parts.group(1) + "T" + parts.group(2));
-    return ofTimestamp(
-        parts.group(3) == null
-            ? time
-            : time.minusSeconds(ZoneOffset.of(parts.group(3)).getTotalSeconds()));
+    int offsetIndex = Math.max(text.indexOf('+', SECONDS_END), text.indexOf('-', SECONDS_END));
+    if (offsetIndex > 0 && !text.endsWith("+00")) {
+      return ofTimestamp(
+          LocalDateTime.parse(text.substring(0, offsetIndex), TIMESTAMP_FORMAT)
+              .minusSeconds(ZoneOffset.of(text.substring(offsetIndex)).getTotalSeconds()));
+    }
+    int end = offsetIndex > 0 ? offsetIndex : text.length();
+    while (end > SECONDS_END && (text.charAt(end - 1) == '0' || text.charAt(end - 1) == '.')) {
+      end--;
+    }
+    return new SqlValue(SqlValue.Type.TIMESTAMP, text.substring(0, end));
   }
 }

@@ -2,6 +2,7 @@ package io.raceproof.protocol.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.sql.SqlRequest.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,5 +143,11 @@ class SqlClassifierTest {
   private static Execution createExecution(String sql, SqlResult result) {
     SqlStatement statement = SqlTemplate.of(sql, SqlDialect.MYSQL).bindParameters(List.of());
     return new Execution(statement, StatementParser.parseTemplate(statement.template()), result);
+  }
+
+  @Test
+  void everyValueOfAKeyIsAnIdInItsPattern() {
+    assertThat(KeyPattern.inferPattern("seats:name=Lee, Ann,show_id=5"))
+        .isEqualTo("seats:name={},show_id={}");
   }
 }

@@ -39,6 +39,7 @@ final class SqlCommand {
   private final SqlSession session;
   private final SqlRequest.Kind kind;
   private Bytes request = Bytes.EMPTY;
+  private List<Access> predictedAccesses = List.of();
 
   SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
     this.identity = identity;
@@ -137,6 +138,7 @@ final class SqlCommand {
       request =
           new SqlRequest(kind, expected.stream().map(Execution::statement).toList()).toBytes();
       List<Access> accesses = getClassifier(task).predictAccesses(kind, expected);
+      predictedAccesses = accesses;
       Command command =
           Command.beginAt(
               task,
@@ -162,12 +164,20 @@ final class SqlCommand {
               : Bytes.EMPTY;
       command.finish(
           createOperation(response, completion),
-          getClassifier(command.getTask()).classifyRequest(kind, executions),
+          isPredictable(executions)
+              ? predictedAccesses
+              : getClassifier(command.getTask()).classifyRequest(kind, executions),
           List.of());
     } catch (Exception | LinkageError failure) {
       command.discard();
       countUnwatched("recording failed: " + failure.getClass().getName());
     }
+  }
+
+  /** The end of a transaction has no result of its own, unless it fails. */
+  private boolean isPredictable(List<Execution> executions) {
+    return !kind.executesStatements()
+        && (executions.isEmpty() || !executions.get(0).result().isError());
   }
 
   private Operation createOperation(Bytes response, Completion completion) {

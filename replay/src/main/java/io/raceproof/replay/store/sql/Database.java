@@ -27,15 +27,15 @@ final class Database implements AutoCloseable {
   private final SqlIdentity identity;
   private final SqlServer server;
   private final Connection connection;
-  private final String scriptErrors;
+
   private final Map<String, List<Row>> baselines = new HashMap<>();
   private List<Table> tables = List.of();
   private List<List<SqlValue>> schemaVersion = List.of();
 
-  Database(SqlIdentity identity, SqlServer server, String scriptErrors) throws SQLException {
+  Database(SqlIdentity identity, SqlServer server) throws SQLException {
     this.identity = identity;
     this.server = server;
-    this.scriptErrors = scriptErrors;
+
     connection = server.openConnection(identity.database());
     server.configureControlConnection(connection);
   }
@@ -75,16 +75,6 @@ final class Database implements AutoCloseable {
     return tables.stream()
         .filter(table -> table.name().equals(name))
         .max(Comparator.comparing(table -> table.schema().equals(schema)));
-  }
-
-  /** Returns the first error of the catalog's scripts, in parentheses, or an empty string. */
-  String describeScriptError() {
-    return scriptErrors
-        .lines()
-        .filter(line -> line.contains("ERROR") && !line.contains(" role "))
-        .findFirst()
-        .map(line -> " (" + line.strip() + ")")
-        .orElse("");
   }
 
   List<Row> getBaseline(Table table) {

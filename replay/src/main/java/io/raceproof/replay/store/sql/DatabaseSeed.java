@@ -162,10 +162,7 @@ final class DatabaseSeed {
           .ifPresent(
               event -> {
                 throw new SandboxException(
-                    "database "
-                        + name
-                        + " has no tables in the sandbox"
-                        + database.describeScriptError(),
+                    "database " + name + " has no tables in the sandbox",
                     "set `services."
                         + event.origin().service()
                         + ".databases."

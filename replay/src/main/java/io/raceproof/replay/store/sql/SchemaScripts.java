@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -21,7 +22,24 @@ final class SchemaScripts {
   private static final Pattern NUMBER = Pattern.compile("\\d{1,20}");
   private static final Pattern UNDO_MIGRATION = Pattern.compile("U\\d.*|.*\\.down\\.sql");
 
+  /** Errors that leave no table, index or constraint missing. */
+  private static final Pattern HARMLESS_ERROR =
+      Pattern.compile(
+          "(role|table|index|sequence|database) \".*\" does not exist|already exists|database exists|Unknown table|unrecognized configuration parameter|Unknown system variable|GTID_PURGED");
+
   private SchemaScripts() {}
+
+  /** Returns the first error in a client's output that may have left the schema incomplete. */
+  static Optional<String> findError(String clientOutput) {
+    return clientOutput
+        .lines()
+        .filter(
+            line ->
+                (line.contains("ERROR") || line.contains("error:"))
+                    && !HARMLESS_ERROR.matcher(line).find())
+        .map(String::strip)
+        .findFirst();
+  }
 
   static List<Path> listScripts(Map<String, ServiceEntry> catalog, String database)
       throws IOException {

@@ -40,6 +40,10 @@ final class SqlStore implements PrivateStore {
   private final int port;
   private final Map<String, Database> databases = new LinkedHashMap<>();
   private final Map<String, String> appliedSettings = new HashMap<>();
+
+  /** The first failure of each database's scripts, by store identity. */
+  private final Map<String, String> scriptErrors = new HashMap<>();
+
   private @Nullable SqlServer server;
   private ServerSeed loadedSeed = new ServerSeed(List.of(), event -> false);
 
@@ -70,11 +74,13 @@ final class SqlStore implements PrivateStore {
       }
       if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
         server.createDatabase(identity.database(), recordedServer.schema());
-        StringBuilder errors = new StringBuilder();
-        for (Path script : SchemaScripts.listScripts(environment.catalog(), identity.database())) {
-          errors.append(server.runScript(identity.database(), script));
+        List<Path> scripts = SchemaScripts.listScripts(environment.catalog(), identity.database());
+        for (Path script : scripts) {
+          SchemaScripts.findError(server.runScript(identity.database(), script))
+              .ifPresent(
+                  error -> scriptErrors.putIfAbsent(operation.target(), script + ": " + error));
         }
-        databases.put(identity.database(), new Database(identity, server, errors.toString()));
+        databases.put(identity.database(), new Database(identity, server));
       }
       // The agent announces a sequence's use, which may directly follow the migration that created
       // it.
@@ -90,7 +96,16 @@ final class SqlStore implements PrivateStore {
   }
 
   @Override
-  public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+  public synchronized Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+    for (Event event : events) {
+      String error = scriptErrors.get(event.operation().target());
+      // The failed statement may have created the constraint that makes the code correct.
+      if (error != null && replayed.test(event)) {
+        throw new SandboxException(
+            "the schema did not load from " + error,
+            "correct the script, or install production's server version and extensions on the sandbox nodes");
+      }
+    }
     return new ServerSeed(events, replayed);
   }
 

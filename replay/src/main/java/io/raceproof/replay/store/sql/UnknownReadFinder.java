@@ -35,6 +35,7 @@ final class UnknownReadFinder {
       if (statement.requestKind().executesStatements()) {
         checkServer(statement);
         checkSchema(statement);
+        checkUniqueKeys(statement);
         checkFirstResult(statement);
         statement.listReadScans().forEach(scan -> checkScan(statement, scan));
         if (statement.getModel().kind().isWrite()
@@ -93,8 +94,7 @@ final class UnknownReadFinder {
           "`"
               + statement.execution().statement()
               + "` failed in the sandbox with SQLSTATE "
-              + result.errorState()
-              + database.describeScriptError(),
+              + result.errorState(),
           describeRemedy(statement, "a current dump of the schema"));
     } else if (!modeled) {
       addRead(
@@ -163,6 +163,28 @@ final class UnknownReadFinder {
         .sorted()
         .toList()
         .toString();
+  }
+
+  private void checkUniqueKeys(BoundStatement insert) {
+    if (streamRepetitions(insert)
+        .anyMatch(
+            other ->
+                other.getResult().errorState().equals(SqlResult.UNIQUE_VIOLATION)
+                    && !other.scans().isEmpty()
+                    && other.listInsertedRows().stream()
+                        .anyMatch(
+                            row ->
+                                other.getTarget().table().uniqueKeys().stream()
+                                    .noneMatch(row::hasValues)))) {
+      String table = insert.getTarget().table().name();
+      addRead(
+          insert,
+          "",
+          "production refused a duplicate row of "
+              + table
+              + ", which has no such unique key in the sandbox",
+          describeRemedy(insert, "a current dump of the schema"));
+    }
   }
 
   private void checkScan(BoundStatement statement, BoundScan scan) {

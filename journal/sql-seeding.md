@@ -1,0 +1,44 @@
+# Seeding a private database
+
+## Problem
+
+A recording shows parts of rows. `SELECT count(*)` shows none, an `UPDATE` shows only that a row exists, and the schema
+demands values for `NOT NULL` columns and parents for foreign keys.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pre-image queries on the service's connection, as for Redis | Rejected. An error aborts a PostgreSQL transaction, an extra read fixes a MySQL snapshot earlier, and columns that the service never reads would leave it. Rate-limited probes would also miss a race that harms once |
+| Require a data snapshot | Supported, not required. Rows that were created seconds ago are never in it |
+| Derive what the results imply, fill the rest with marked placeholders, and reject any run that depends on one | Chosen |
+
+A placeholder may reproduce a recorded result: three anonymous rows for `count(*) = 3`, one row that holds a whole
+sum. It may not answer a new question. After a recorded sum, a count of the same rows makes the run `inconclusive`.
+
+## What went wrong
+
+The first version trusted any repeated statement. Five of 14 new bugs were then missed, four of them as `refuted`:
+`quantity - reserved`, `sum(CASE ...)`, a count in a subquery, a count over a left join, and a `now()` window. The seed
+gave those queries other results than production had, and nothing compared them. Each form now has a derivation, and
+the first query on a table must return its recorded result, so that the next unknown form is `inconclusive`.
+
+A more general repair is to run each recorded query in the private server and adjust rows until it matches. It was
+not built, because it would execute SQL from a bundle with the server's full privileges. Only the services' own code
+sends recorded statements.
+
+A count and an update can concern the same row without showing it, as with two doctors going off call. New anonymous
+rows for the count hid that race. A row that the requests change now becomes a member first, unless a known cell excludes it.
+
+## The server
+
+- Resets rewrite only the tables that differ, through one connection. Cloning a template database would end the pools'
+  connections.
+- Lock waits needed no code: a backend that waits on a lock is a waiting thread to the quiescence detector. PostgreSQL's
+  `deadlock_timeout` is 1 ms, so that a deadlock resolves within a step.
+- The recording carries the default isolation level and `innodb_snapshot_isolation`. A server without that setting
+  allows lost updates that production refuses, which would be a false report.
+- Errors in the schema script were at first ignored. A missing extension would then drop an exclusion constraint without
+  notice, so all but a list of harmless errors now stop the replay.
+- Creating the data directory took 0.8 s for PostgreSQL 15, 0.9 s for MariaDB 10.11 and 2.6 s for MySQL 9.6 (one run
+  each), once per sandbox and server.
