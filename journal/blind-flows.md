@@ -34,3 +34,17 @@ First score, on the same build as round 1: 14 of 21 bugs, and one false report o
 | Ignored `EXEC` failure | A lost claim counted as a refusal | No refusal if every command and response is identical |
 | Neither approval ships | No trace of the candidate had the shipping call to borrow from | Path examples also differ by whether the first read found the key |
 | A map shared in memory | No store conflict exists | Out of scope, and documented |
+
+## Round 3
+
+First score, with the fixes above: 17 of 23 bugs, one false report on 22 correct flows, 1.0 reports per bug. After 240 s, 3,053
+replays were still waiting.
+
+| Flow | Cause | Principle |
+|---|---|---|
+| The queue; probably also one missed ordering bug | A heartbeat hash and a trimmed access log made 1,900 signatures. Refuting each cheaply was not enough, since each still needs its traces fetched | Unchecked writes to a key that more than 10 sites write share one signature; a key with a backlog yields to others |
+| False report: two session tokens, both valid | It looks exactly like a duplicate account | A spare record that expires is bookkeeping |
+| An executor reorders two writes | The id was a word, so the key looked like a global gauge, and the path probe ran only after a difference | Probe whenever there is an issue order |
+| Peek, then remove | The element behind the head was unknown | `LINDEX` takes a pre-image |
+| A shared staging key | No stale read: the read is too fresh | A new rule for a value read back |
+| Read-modify-write of a time to live; a count by `KEYS` | Neither is a resource | Not fixed; documented |

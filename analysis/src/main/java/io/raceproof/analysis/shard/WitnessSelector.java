@@ -38,6 +38,7 @@ final class WitnessSelector {
     long dueMicros = Long.MIN_VALUE;
   }
 
+  private final FleetWideKeys fleetWideKeys = new FleetWideKeys();
   private final SiteProfiles profiles;
   private final WitnessPublisher publisher;
   private final Map<ClassKey, ClassState> classes = new LinkedHashMap<>();
@@ -50,7 +51,11 @@ final class WitnessSelector {
 
   void addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
     ClassKey key =
-        new ClassKey(profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
+        fleetWideKeys.addConflict(conflict)
+            ? new ClassKey(
+                Signature.of(conflict.later().access().patternId(), 0, 0), 0, Anomaly.NONE)
+            : new ClassKey(
+                profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
     ClassState state = classes.get(key);
     if (state == null) {
       boolean full = classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT;

@@ -16,8 +16,9 @@ import java.util.Set;
 /**
  * Orders the waiting jobs. New anomalies always come first and resamples last. The priorities
  * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
- * another. Within a priority, the signature that has had the fewest replays comes first, then the
- * job with the fewest cold services, then the oldest. Callers hold the state's monitor.
+ * another. Within a priority, the signature that has had the fewest replays comes first, then a job
+ * whose key has no backlog of its own, then the job with the fewest cold services, then the oldest.
+ * Callers hold the state's monitor.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =
@@ -34,6 +35,9 @@ final class JobSelector {
   /** Limits the large jobs that run together, except for new anomalies. See journal/scale.md. */
   private static final int SLOTS_PER_LARGE_JOB = 4;
 
+  /** A key with more jobs than this yields to the others. */
+  private static final int KEY_BACKLOG_JOB_COUNT = 32;
+
   private int rotationIndex;
 
   private record RankedJob(Job job, long replayCount, long coldServiceCount) {}
@@ -48,7 +52,9 @@ final class JobSelector {
             < Math.max(1, slotCount / SLOTS_PER_LARGE_JOB);
     Map<Priority, List<Job>> waiting = new EnumMap<>(Priority.class);
     Map<String, Integer> runningCounts = new HashMap<>();
+    Map<Long, Integer> jobCountsByKey = new HashMap<>();
     for (Job job : state.getJobs().listJobs()) {
+      jobCountsByKey.merge(job.witness().keyHash(), 1, Integer::sum);
       if (leasedJobIds.contains(job.id())) {
         runningCounts.merge(job.groupId(), 1, Integer::sum);
       } else if (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY) {
@@ -71,6 +77,10 @@ final class JobSelector {
                         .count()))
         .min(
             Comparator.comparingLong(RankedJob::replayCount)
+                .thenComparing(
+                    ranked ->
+                        jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
+                            > KEY_BACKLOG_JOB_COUNT)
                 .thenComparingLong(RankedJob::coldServiceCount)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);

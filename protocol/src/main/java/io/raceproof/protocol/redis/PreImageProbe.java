@@ -54,6 +54,10 @@ public final class PreImageProbe {
 
   /** Whether the reply to {@code command} depends on values that it does not reveal. */
   public static boolean isOpaqueRead(RedisCommand command) {
+    // In another order, a peek returns the element behind the recorded one.
+    if (command.name().equals("LINDEX")) {
+      return true;
+    }
     CommandSpec spec = CommandTable.findSpec(command);
     AccessType type = spec == null || !spec.opaque() ? null : spec.presumedType();
     return type != null && type.isRead();

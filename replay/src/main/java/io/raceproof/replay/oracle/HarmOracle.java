@@ -32,6 +32,7 @@ public final class HarmOracle {
             new LostUpdateRule(),
             new TornReplacementRule(),
             new IgnoredConflictRule(),
+            new SharedScratchKeyRule(),
             new StaleCheckRule(),
             new OrderViolationRule()));
   }

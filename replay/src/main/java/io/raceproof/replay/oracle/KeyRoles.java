@@ -191,6 +191,15 @@ final class KeyRoles {
     if (!ValueMask.containsPlaceholder(mask.maskText(write.access.getName()))) {
       return false;
     }
+    // A spare session or token expires, unlike a spare order.
+    if (write.run.finalState().entries().stream()
+        .anyMatch(
+            entry ->
+                entry.expiring()
+                    && entry.key().equals(write.access.getResource().withoutField())
+                    && !mask.maskText(entry.key().key()).equals(entry.key().key()))) {
+      return true;
+    }
     int actor = write.access.getActor();
     Set<String> publishedTokens =
         Stream.concat(

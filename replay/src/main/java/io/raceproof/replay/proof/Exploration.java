@@ -231,7 +231,8 @@ final class Exploration {
 
   private Judgment judge(RunResult suspect) throws IOException {
     Judgment judgment = oracle.judge(createExperiment(suspect));
-    if (pathParameters == null && !(judgment instanceof Judgment.Harmless)) {
+    if (pathParameters == null
+        && (!(judgment instanceof Judgment.Harmless) || !plan.issueOrder().isEmpty())) {
       pathParameters = PathProbe.findParameters(context);
       return judge(suspect);
     }

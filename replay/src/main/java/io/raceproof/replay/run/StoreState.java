@@ -14,6 +14,10 @@ public record StoreState(List<Entry> entries) {
         .findFirst();
   }
 
-  /** One key, with an empty field, and its value. */
-  public record Entry(Resource key, StoredValue value) {}
+  /** One key, with an empty field, its value, and whether it has a time to live. */
+  public record Entry(Resource key, StoredValue value, boolean expiring) {
+    public Entry(Resource key, StoredValue value) {
+      this(key, value, false);
+    }
+  }
 }

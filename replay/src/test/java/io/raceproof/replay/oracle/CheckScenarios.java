@@ -195,6 +195,20 @@ final class CheckScenarios {
                   client.set("email:e1", id);
                   return "created " + id;
                 }),
+        createTwin("spare token that expires")
+            .withValue("sequence", 700)
+            .withRequests(
+                "/token?user=",
+                List.of("u1", "u1"),
+                (client, user) -> {
+                  long token = client.getNumber("token:u1");
+                  if (token == 0) {
+                    token = client.increment("sequence", 1);
+                    client.set("expiring:" + token, user);
+                    client.set("token:u1", token);
+                  }
+                  return "token " + token;
+                }),
         createBug("pay and cancel", Harm.STALE_CHECK)
             .withValue("order:o71#status", "pending")
             .withRequest("/pay?order=o71", client -> changeStatus(client, "paid", unused -> {}))

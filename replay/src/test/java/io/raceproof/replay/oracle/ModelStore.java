@@ -55,7 +55,10 @@ final class ModelStore {
     strings.forEach(
         (key, value) ->
             entries.add(
-                new StoreState.Entry(toResource(key), StoredValue.ofScalar(Bytes.ofUtf8(value)))));
+                new StoreState.Entry(
+                    toResource(key),
+                    StoredValue.ofScalar(Bytes.ofUtf8(value)),
+                    key.startsWith("expiring:"))));
     hashes.forEach(
         (key, fields) ->
             entries.add(

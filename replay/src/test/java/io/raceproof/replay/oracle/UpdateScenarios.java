@@ -278,6 +278,15 @@ final class UpdateScenarios {
                   client.set("latency", (client.getNumber("latency") + millis) / 2);
                   return "ok";
                 }),
+        createBug("shared staging key", Harm.LOST_UPDATE)
+            .withRequests(
+                "/upload?user=u1&name=",
+                List.of("n1", "n2"),
+                (client, name) -> {
+                  client.set("staging:u1", name);
+                  client.set("file:" + name, client.get("staging:u1"));
+                  return "ok";
+                }),
         createTwin("gauge that nobody reads")
             .withRequests(
                 "/enqueue?order=",

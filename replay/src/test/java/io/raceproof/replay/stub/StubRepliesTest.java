@@ -3,6 +3,8 @@ package io.raceproof.replay.stub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.Optional;
@@ -13,17 +15,23 @@ class StubRepliesTest {
   private final TraceBuilder first =
       createQuote(1, "sku=7&nonce=3f2b8c1e-9d4a-4b6f-8a2c-1e5d7f9b3c6a");
   private final TraceBuilder second = createQuote(2, "sku=8");
-  private final ReplayPlan plan = TraceBuilder.planPair(first, second, Declarations.NONE);
+  private final Event firstCall = first.getLastEvent();
+  private final Event secondCall = second.getLastEvent();
+  private final ReplayPlan plan =
+      TraceBuilder.planPair(
+          first.addAccess(130, AccessType.WRITE, "price", 1),
+          second.addAccess(131, AccessType.WRITE, "price", 2),
+          Declarations.NONE);
 
   @Test
   void ignoresRandomArgumentsAndTheirOrder() {
     assertThat(findReply("nonce=aaaaaaaa-9d4a-4b6f-8a2c-1e5d7f9b3c6a&sku=7"))
-        .contains(new StubReplies.Reply(first.getLastEvent(), false));
+        .contains(new StubReplies.Reply(firstCall, false));
   }
 
   @Test
   void borrowsReplyToEquivalentCall() {
-    assertThat(findReply("sku=8")).contains(new StubReplies.Reply(second.getLastEvent(), true));
+    assertThat(findReply("sku=8")).contains(new StubReplies.Reply(secondCall, true));
   }
 
   @Test
@@ -33,7 +41,7 @@ class StubRepliesTest {
 
   private Optional<StubReplies.Reply> findReply(String query) {
     return StubReplies.findReply(
-        plan, createQuote(1, query).getLastEvent(), Optional.of(first.getLastEvent()), Set.of());
+        plan, createQuote(1, query).getLastEvent(), Optional.of(firstCall), Set.of());
   }
 
   private static TraceBuilder createQuote(long traceId, String query) {

@@ -174,7 +174,9 @@ final class RedisStore implements PrivateStore {
     for (DatabaseKey key : server.listKeys()) {
       StoredValue value = KeyContent.readFrom(server, key).toStoredValue();
       if (!value.elements().isEmpty()) {
-        entries.add(new StoreState.Entry(getResource(key), value));
+        entries.add(
+            new StoreState.Entry(
+                getResource(key), value, server.executeOnKey("PTTL", key).asLong() > 0));
       }
     }
     return entries;
