@@ -2,6 +2,7 @@ package io.raceproof.faulttest.check;
 
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
+import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.status.EmitterStatus;
@@ -171,10 +172,18 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
             .filter(batch -> batch.forwardedMicros() <= sample.micros())
             .mapToLong(batch -> batch.header().eventCount())
             .sum();
+    // An emitter also reports the batches that the proxy acknowledged and has not forwarded yet.
+    long createdCount =
+        batches.stream()
+            .map(History.SentBatch::header)
+            .filter(header -> header.createdMicros() <= sample.micros())
+            .mapToLong(BatchHeader::eventCount)
+            .sum();
     if (counts.emitted()
             != counts.acknowledged() + counts.buffered() + counts.sampledOut() + counts.dropped()
         || counts.acknowledged() != counts.analyzed() + counts.pending()
-        || counts.acknowledged() > forwardedCount
+        || counts.analyzed() > forwardedCount
+        || counts.acknowledged() > Math.max(createdCount, forwardedCount)
         || counts.toMap().values().stream().anyMatch(count -> count < 0)) {
       violations.accept(
           Violation.Rule.LEDGER_BALANCES.createViolation(
@@ -183,9 +192,11 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
                   + counts.toMap()
                   + " at "
                   + index.describeTime(sample.micros())
-                  + (counts.acknowledged() > forwardedCount
-                      ? ", when it had sent " + forwardedCount
-                      : "")));
+                  + ", when "
+                  + createdCount
+                  + " events were sent and "
+                  + forwardedCount
+                  + " forwarded"));
     }
   }
 
