@@ -18,21 +18,20 @@ final class SiteProfile {
 
   private static final int MAX_SHARED_SITE_COUNT = 32;
   private static final int MAX_PATH_COUNT = 4;
+  private static final int PATH_WORD_COUNT = 3;
+  private static final int TRACE_ID = 1;
+  private static final int END_MICROS = 2;
 
   private final List<AccessSite> sharedSites = new ArrayList<>();
   private final long[] patternIds = new long[MAX_PATTERN_COUNT];
-  private final List<PathExample> paths = new ArrayList<>();
+  /** For each site sequence that has followed this site: its id, its latest trace and that trace's time. */
+  private final long[] paths = new long[MAX_PATH_COUNT * PATH_WORD_COUNT];
   private final ValueRange checkedRange = new ValueRange();
   private final Transitions transitions = new Transitions();
   private int patternCount;
   private boolean unboundedPatterns;
 
-  /** The latest trace that started at this site and continued with one site sequence. */
-  private static final class PathExample {
-    long pathId;
-    long traceId;
-    long micros;
-  }
+  
 
   /** Returns an equal instance that log entries can share. */
   AccessSite internSite(AccessSite site) {
@@ -68,10 +67,10 @@ final class SiteProfile {
   }
 
   void recordPath(long pathId, Position position) {
-    PathExample example = findPathSlot(pathId);
-    example.pathId = pathId;
-    example.traceId = position.traceId();
-    example.micros = position.endMicros();
+    int offset = findPathOffset(pathId);
+paths[offset] = pathId;
+paths[offset + TRACE_ID] = position.traceId();
+paths[offset + END_MICROS] = position.endMicros();
   }
 
   /**
@@ -79,25 +78,26 @@ final class SiteProfile {
    * conflict} took.
    */
   List<Long> listOtherPathTraceIds(Conflict conflict, long fromMicros) {
-    return paths.stream()
-        .filter(
-            path ->
-                path.micros >= fromMicros
-                    && path.pathId != conflict.earlier().getPathId()
-                    && path.pathId != conflict.later().getPathId())
-        .map(path -> path.traceId)
-        .toList();
+    List<Long> traceIds = new ArrayList<>();
+for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
+  if (paths[offset + TRACE_ID] != 0 && paths[offset + END_MICROS] >= fromMicros && paths[offset] != conflict.earlier().getPathId() && paths[offset] != conflict.later().getPathId()) {
+    traceIds.add(paths[offset + TRACE_ID]);
   }
+}
+return traceIds;
+}
 
-  private PathExample findPathSlot(long pathId) {
-    for (PathExample path : paths) {
-      if (path.pathId == pathId) {
-        return path;
-      }
+/** Returns the offset of {@code pathId}, or else of the oldest path. */
+private int findPathOffset(long pathId) {
+  int oldestOffset = 0;
+  for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
+    if (paths[offset] == pathId) {
+      return offset;
     }
-    if (paths.size() < MAX_PATH_COUNT) {
-      paths.add(new PathExample());
+    if (paths[offset + END_MICROS] < paths[oldestOffset + END_MICROS]) {
+      oldestOffset = offset;
     }
-    return Collections.min(paths, Comparator.comparingLong(path -> path.micros));
   }
+  return oldestOffset;
+}
 }

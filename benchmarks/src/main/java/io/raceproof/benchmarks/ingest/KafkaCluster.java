@@ -157,7 +157,7 @@ final class KafkaCluster implements BatchTarget {
     return new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "bench", correlationId);
   }
 
-  /** Followers fetch every 50 ms, which gives them the collectors' group commit. */
+  /** Followers fetch every 100 ms, which gives them the collectors' group commit. */
   private String formatProperties(int id, Path directory) {
     String common =
         """
@@ -179,7 +179,7 @@ final class KafkaCluster implements BatchTarget {
         log.index.interval.bytes=1048576
         replica.fetch.min.bytes=4194304
         replica.fetch.max.bytes=8388608
-        replica.fetch.wait.max.ms=50
+        replica.fetch.wait.max.ms=100
         replica.socket.receive.buffer.bytes=-1
         socket.receive.buffer.bytes=-1
         socket.send.buffer.bytes=-1

@@ -119,6 +119,10 @@ final class CandidateAssembly {
                         !link.resolved()
                             && !link.isDelivery()
                             && isRecent(link.event().position().endMicros(), view));
+    if (pending) {
+      // These traces may gain detached work while the candidate waits.
+      traces.forEach(trace -> wholeTraceIds.remove(trace.traceId()));
+    }
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
       if (state == State.COMPLETE) {
@@ -131,9 +135,7 @@ final class CandidateAssembly {
                   || TraceCompleteness.getStartMicros(trace) < view.coverage().fromMicros());
     }
     if (pending && missing.isEmpty()) {
-      // The witness's own traces may gain detached work while the candidate waits.
-      wholeTraceIds.remove(offer.witness().first().traceId());
-      wholeTraceIds.remove(offer.witness().second().traceId());
+      
       return null;
     }
     traces.removeIf(trace -> trace.events().isEmpty());

@@ -49,7 +49,7 @@ public final class SocketPeerNetwork implements PeerNetwork {
   private static final long SILENCE_MICROS = 5_000_000;
 
   /** Copies wait this long for others to share their system call. */
-  private static final long COPY_FLUSH_MICROS = 20_000;
+  private static final long COPY_FLUSH_MICROS = 50_000;
 
   private final CollectorOptions options;
   private final EventLoopScheduler scheduler;

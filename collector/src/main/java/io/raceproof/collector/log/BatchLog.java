@@ -27,7 +27,7 @@ public final class BatchLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final long SEGMENT_MICROS = 5_000_000;
-  private static final long COMMIT_INTERVAL_MICROS = 50_000;
+  private static final long COMMIT_INTERVAL_MICROS = 100_000;
   private static final long TARGET_COMMIT_MICROS = 200_000;
   private static final int MIN_GROUP_BYTES = 128 << 10;
 

@@ -9,11 +9,11 @@ import java.util.function.IntConsumer;
  * few buckets, whose tails stay in the cache, and a lookup scans one bucket. Not thread-safe.
  */
 final class IdIndex {
-  private static final int BUCKET_COUNT = 32;
+  private static final int BUCKET_COUNT = 128;
   private static final long ENTRY_INDEX_MASK = (1 << 24) - 1;
 
   /** A word holds the high 40 bits of an id's hash and the entry's index. */
-  private final long[][] buckets = new long[BUCKET_COUNT][8];
+  private final long[][] buckets = new long[BUCKET_COUNT][2];
 
   private final int[] sizes = new int[BUCKET_COUNT];
 

@@ -167,8 +167,9 @@ public final class CollectorNode {
     shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
     candidates.advanceWitnesses();
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
-    windows.pollCoverageIfDue(
-        Math.min(awaitedMicros, windowCounter.getOldestOpenMicros()),
+    // A witness's related traces may be a horizon older.
+windows.pollCoverageIfDue(
+        Math.min(awaitedMicros - TimeUnit.MICROSECONDS.convert(settings.horizon()), windowCounter.getOldestOpenMicros()),
         awaitedMicros != Long.MAX_VALUE);
     if (peers.isSelfMember()) {
       peers.broadcastMessage(

@@ -46,14 +46,20 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
+int offset = position;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
-      value |= (long) (next & 0x7f) << shift;
-      if (next < 0x80) {
+      if (offset == limit) {
+  position = offset;
+  requireRemaining(1);
+}
+int next = array[offset++];
+value |= (long) (next & 0x7f) << shift;
+if (next >= 0) {
+  position = offset;
         return value;
       }
     }
-    throw new FormatException("varint before offset " + position + " is longer than 10 bytes");
+    throw new FormatException("varint before offset " + offset + " is longer than 10 bytes");
   }
 
   public long readSignedVarLong() {
