@@ -4,8 +4,6 @@ import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.event.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /** What a shard has learned about one code site. Its size is bounded. Not thread-safe. */
@@ -24,14 +22,17 @@ final class SiteProfile {
 
   private final List<AccessSite> sharedSites = new ArrayList<>();
   private final long[] patternIds = new long[MAX_PATTERN_COUNT];
-  /** For each site sequence that has followed this site: its id, its latest trace and that trace's time. */
+
+  /**
+   * For each site sequence that has followed this site: its id, its latest trace and that trace's
+   * time.
+   */
   private final long[] paths = new long[MAX_PATH_COUNT * PATH_WORD_COUNT];
+
   private final ValueRange checkedRange = new ValueRange();
   private final Transitions transitions = new Transitions();
   private int patternCount;
   private boolean unboundedPatterns;
-
-  
 
   /** Returns an equal instance that log entries can share. */
   AccessSite internSite(AccessSite site) {
@@ -68,9 +69,9 @@ final class SiteProfile {
 
   void recordPath(long pathId, Position position) {
     int offset = findPathOffset(pathId);
-paths[offset] = pathId;
-paths[offset + TRACE_ID] = position.traceId();
-paths[offset + END_MICROS] = position.endMicros();
+    paths[offset] = pathId;
+    paths[offset + TRACE_ID] = position.traceId();
+    paths[offset + END_MICROS] = position.endMicros();
   }
 
   /**
@@ -79,25 +80,28 @@ paths[offset + END_MICROS] = position.endMicros();
    */
   List<Long> listOtherPathTraceIds(Conflict conflict, long fromMicros) {
     List<Long> traceIds = new ArrayList<>();
-for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
-  if (paths[offset + TRACE_ID] != 0 && paths[offset + END_MICROS] >= fromMicros && paths[offset] != conflict.earlier().getPathId() && paths[offset] != conflict.later().getPathId()) {
-    traceIds.add(paths[offset + TRACE_ID]);
+    for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
+      if (paths[offset + TRACE_ID] != 0
+          && paths[offset + END_MICROS] >= fromMicros
+          && paths[offset] != conflict.earlier().getPathId()
+          && paths[offset] != conflict.later().getPathId()) {
+        traceIds.add(paths[offset + TRACE_ID]);
+      }
+    }
+    return traceIds;
   }
-}
-return traceIds;
-}
 
-/** Returns the offset of {@code pathId}, or else of the oldest path. */
-private int findPathOffset(long pathId) {
-  int oldestOffset = 0;
-  for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
-    if (paths[offset] == pathId) {
-      return offset;
+  /** Returns the offset of {@code pathId}, or else of the oldest path. */
+  private int findPathOffset(long pathId) {
+    int oldestOffset = 0;
+    for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
+      if (paths[offset] == pathId) {
+        return offset;
+      }
+      if (paths[offset + END_MICROS] < paths[oldestOffset + END_MICROS]) {
+        oldestOffset = offset;
+      }
     }
-    if (paths[offset + END_MICROS] < paths[oldestOffset + END_MICROS]) {
-      oldestOffset = offset;
-    }
+    return oldestOffset;
   }
-  return oldestOffset;
-}
 }

@@ -2,8 +2,11 @@ package io.raceproof.analysis.window;
 
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,25 +38,30 @@ final class DefectList {
   }
 
   /**
-   * Returns {@code defects} if there are at most {@code maxCount}. Otherwise those that span the
-   * same windows become one, which affects all resources and names one of their emitters.
+   * Returns {@code defects} if there are at most {@code maxCount}. Otherwise those that share a
+   * window become one, which names one of their emitters.
    */
   static List<WindowDefect> compactDefects(List<WindowDefect> defects, int maxCount) {
     if (defects.size() <= maxCount) {
       return defects;
     }
-    record Span(long firstSecond, long lastSecond, boolean permanent) {}
-    Map<Span, WindowDefect> merged = new LinkedHashMap<>();
-    for (WindowDefect defect : defects) {
-      merged.merge(
-          new Span(
-              defect.startMicros() / Windows.LENGTH_MICROS,
-              defect.endMicros() / Windows.LENGTH_MICROS,
-              defect.permanent()),
-          defect,
-          DefectList::mergeDefects);
+    record Kind(boolean keys, boolean openEnded, boolean permanent) {}
+    Map<Kind, Deque<WindowDefect>> merged = new LinkedHashMap<>();
+    for (WindowDefect defect :
+        defects.stream().sorted(Comparator.comparingLong(WindowDefect::startMicros)).toList()) {
+      Deque<WindowDefect> sameKind =
+          merged.computeIfAbsent(
+              new Kind(
+                  defect.scope() == WindowDefect.Scope.KEYS,
+                  defect.endMicros() == Long.MAX_VALUE,
+                  defect.permanent()),
+              unused -> new ArrayDeque<>());
+      boolean overlaps =
+          !sameKind.isEmpty()
+              && sameKind.getLast().endMicros() >= Windows.getStart(defect.startMicros());
+      sameKind.add(overlaps ? mergeDefects(sameKind.removeLast(), defect) : defect);
     }
-    return List.copyOf(merged.values());
+    return merged.values().stream().flatMap(Deque::stream).toList();
   }
 
   private static boolean isContinuation(WindowDefect earlier, WindowDefect later) {

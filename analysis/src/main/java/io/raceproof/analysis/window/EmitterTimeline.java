@@ -131,7 +131,7 @@ final class EmitterTimeline {
       BatchReceipt first = run.first();
       if (first.getSequence() == 0) {
         addLateBatch(
-            defects, new Seal(getStartMicros(first.getSealMicros()), List.of(), false), first);
+            defects, new Seal(getStartMicros(first.getSealMicros()), List.of(), false), 0, first);
       } else if (first.header().createdMicros() >= fromMicros) {
         addOpenRange(
             defects,
@@ -146,9 +146,7 @@ final class EmitterTimeline {
       seal = run.last().header().seal();
       nextSequence = run.last().getSequence() + 1;
     }
-    batches
-        .getLateBatches()
-        .forEach(late -> addLateBatch(defects, late.previousSeal(), late.receipt()));
+    addLateBatches(defects, fromMicros);
     gaps.getDefects().stream()
         .filter(gap -> gap.endMicros() >= fromMicros)
         .forEach(defects::addDefect);
@@ -245,12 +243,38 @@ final class EmitterTimeline {
     }
   }
 
-  private void addLateBatch(DefectList defects, Seal previousSeal, BatchReceipt receipt) {
+  /**
+   * Adds one defect for each run of late batches that were wholly late and had no access in flight.
+   */
+  private void addLateBatches(DefectList defects, long fromMicros) {
+    List<ReceivedBatches.LateBatch> late = List.copyOf(batches.getLateBatches());
+    for (int first = 0, last = 0; last < late.size(); last++) {
+      BatchReceipt receipt = late.get(last).receipt();
+      boolean continues =
+          last + 1 < late.size()
+              && late.get(last + 1).receipt().getSequence() == receipt.getSequence() + 1
+              && receipt.header().seal().inFlight().isEmpty()
+              && receipt.getSealMicros() <= batches.getLateThroughMicros(receipt);
+      if (!continues) {
+        if (receipt.header().createdMicros() >= fromMicros) {
+          addLateBatch(
+              defects,
+              late.get(first).previousSeal(),
+              late.get(first).receipt().getSequence(),
+              receipt);
+        }
+        first = last + 1;
+      }
+    }
+  }
+
+  private void addLateBatch(
+      DefectList defects, Seal previousSeal, long firstSequence, BatchReceipt receipt) {
     addOpenRange(
         defects,
         createEvidence(
             Cause.LATE_BATCH,
-            receipt.getSequence(),
+            firstSequence,
             receipt.getSequence(),
             "has batches that arrived after the window deadline"),
         previousSeal,

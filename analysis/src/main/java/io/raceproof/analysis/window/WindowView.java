@@ -48,4 +48,14 @@ public record WindowView(Coverage coverage, long expiredBeforeMicros) {
     return new Completeness(
         evidence.isEmpty() ? Completeness.State.OPEN : Completeness.State.INCOMPLETE, evidence);
   }
+
+  /** Returns this view with only the defects that {@code isRelevant} accepts. */
+  public WindowView filterDefects(Predicate<WindowDefect> isRelevant) {
+    return new WindowView(
+        new Coverage(
+            coverage.fromMicros(),
+            coverage.throughMicros(),
+            coverage.defects().stream().filter(isRelevant).toList()),
+        expiredBeforeMicros);
+  }
 }

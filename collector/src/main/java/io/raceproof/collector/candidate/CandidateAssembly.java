@@ -135,7 +135,7 @@ final class CandidateAssembly {
                   || TraceCompleteness.getStartMicros(trace) < view.coverage().fromMicros());
     }
     if (pending && missing.isEmpty()) {
-      
+
       return null;
     }
     traces.removeIf(trace -> trace.events().isEmpty());

@@ -6,15 +6,18 @@ import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -92,14 +95,26 @@ public final class CandidatePipeline {
     long edgeMicros =
         platform.scheduler().getWallMicros()
             - TimeUnit.MICROSECONDS.convert(settings.horizon().plus(settings.windowDeadline()));
-    queues.values().stream()
-        .filter(queue -> queue.isDue(now))
-        .forEach(queue -> queue.removeRetentionArtifacts(view, edgeMicros));
+    Map<Long, WindowView> viewsByPattern = new HashMap<>();
+    List<WitnessOffer> dueOffers = new ArrayList<>();
+    queues.forEach(
+        (key, queue) -> {
+          if (queue.isDue(now)) {
+            WindowView patternView =
+                viewsByPattern.computeIfAbsent(
+                    key.signature.patternId(),
+                    patternId ->
+                        view.filterDefects(
+                            defect ->
+                                patternId == Signature.ANY_PATTERN
+                                    || defect.scope() != WindowDefect.Scope.PATTERNS
+                                    || defect.ids().contains(patternId)));
+            queue.removeRetentionArtifacts(patternView, edgeMicros);
+            Optional.ofNullable(queue.findOffer(patternView, now)).ifPresent(dueOffers::add);
+          }
+        });
     List<WitnessOffer> offers =
-        queues.values().stream()
-            .filter(queue -> queue.isDue(now))
-            .map(queue -> queue.findOffer(view, now))
-            .filter(Objects::nonNull)
+        dueOffers.stream()
             .sorted(Comparator.comparing(offer -> offer.witness().anomaly()))
             .limit(capacity)
             .toList();

@@ -168,8 +168,10 @@ public final class CollectorNode {
     candidates.advanceWitnesses();
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
     // A witness's related traces may be a horizon older.
-windows.pollCoverageIfDue(
-        Math.min(awaitedMicros - TimeUnit.MICROSECONDS.convert(settings.horizon()), windowCounter.getOldestOpenMicros()),
+    windows.pollCoverageIfDue(
+        Math.min(
+            awaitedMicros - TimeUnit.MICROSECONDS.convert(settings.horizon()),
+            windowCounter.getOldestOpenMicros()),
         awaitedMicros != Long.MAX_VALUE);
     if (peers.isSelfMember()) {
       peers.broadcastMessage(

@@ -18,12 +18,16 @@ import java.util.stream.Stream;
  */
 public final class EmitterOwner {
   private static final long PROBE_AFTER_MICROS = 1_500_000;
+  private static final long MIN_VIEW_LIFETIME_MICROS = 100_000;
+  private static final int VIEW_LIFETIME_FACTOR = 10;
 
   private final Peers peers;
   private final Platform platform;
   private final long deadlineMicros;
   private final Map<Long, Retirement> refusals = new LinkedHashMap<>();
   private SealAggregator seals;
+  private WindowView view = WindowView.NONE;
+  private long viewExpiryMicros;
 
   public EmitterOwner(Peers peers, Platform platform, long deadlineMicros) {
     this.peers = peers;
@@ -34,6 +38,7 @@ public final class EmitterOwner {
 
   /** Discards all receipts: they say nothing about the shards of the new epoch. */
   public void startEpoch() {
+    viewExpiryMicros = 0;
     seals = new SealAggregator(deadlineMicros);
   }
 
@@ -48,9 +53,23 @@ public final class EmitterOwner {
 
   /** Returns the windows from {@code fromMicros} on, as far as the owned emitters decide them. */
   public WindowView getView(long fromMicros) {
-    long processedMicros = getProcessedMicros();
-    return new WindowView(
-        seals.getCoverage(fromMicros, processedMicros), processedMicros - deadlineMicros);
+    long now = platform.scheduler().getMonotonicMicros();
+    if (now >= viewExpiryMicros || fromMicros < view.coverage().fromMicros()) {
+      long processedMicros = getProcessedMicros();
+      view =
+          new WindowView(
+              seals.getCoverage(fromMicros, processedMicros), processedMicros - deadlineMicros);
+      // An older view only covers less. Reuse keeps many defects from taking the collector's CPU.
+      viewExpiryMicros =
+          now
+              + Math.max(
+                  MIN_VIEW_LIFETIME_MICROS,
+                  VIEW_LIFETIME_FACTOR
+                      * Math.min(
+                          MIN_VIEW_LIFETIME_MICROS,
+                          platform.scheduler().getMonotonicMicros() - now));
+    }
+    return view;
   }
 
   public void probeSilentEmitters() {

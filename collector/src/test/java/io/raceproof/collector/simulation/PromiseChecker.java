@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +29,8 @@ final class PromiseChecker {
   static final String COMPLETENESS = "completeness";
   static final String OPEN_LOSS = "open loss";
   private static final int RACE_EVENT_COUNT = 10;
+  private static final long HORIZON_MICROS =
+      TimeUnit.MICROSECONDS.convert(SimulatedCluster.SETTINGS.horizon());
   private static final long DEADLINE_MICROS = SimulatedCluster.SETTINGS.getWindowDeadlineMicros();
 
   /** Collectors judge lateness on their own clocks. */
@@ -107,7 +110,10 @@ final class PromiseChecker {
             .allMatch(
                 event ->
                     findBatch(event)
-                        .filter(sent -> sent.acknowledgedMicros < timelyMicros)
+                        .filter(
+                            sent ->
+                                sent.acknowledgedMicros
+                                    < race.startMicros() + HORIZON_MICROS - CLOCK_ERROR_MICROS)
                         .isPresent())) {
       return;
     }

@@ -46,16 +46,16 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
-int offset = position;
+    int offset = position;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       if (offset == limit) {
-  position = offset;
-  requireRemaining(1);
-}
-int next = array[offset++];
-value |= (long) (next & 0x7f) << shift;
-if (next >= 0) {
-  position = offset;
+        position = offset;
+        requireRemaining(1);
+      }
+      int next = array[offset++];
+      value |= (long) (next & 0x7f) << shift;
+      if (next >= 0) {
+        position = offset;
         return value;
       }
     }

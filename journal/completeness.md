@@ -1,0 +1,43 @@
+# Window completeness
+
+## Problem
+
+A candidate may be replayed only if no access in its seconds is missing, among 2,500 emitters of which a few are always
+restarting. The evidence must be positive, must not cost emitters x partitions, and one sick emitter must not stop all reports.
+
+## Options
+
+These were weighed, not built side by side.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is stored | A state per emitter and window: 2,500 x 512 per second | Runs of contiguous sequence numbers per emitter, one run when healthy. Everything outside the runs is a defect with a time range and a scope |
+| Where contiguity starts | At sequence 0, which needs a checkpoint once the log is truncated, and lets one lost batch block all later windows | Anywhere. A hole spoils only the time between its neighbours, so current batches can overtake late ones |
+| How seals travel | Owners broadcast their defects at each tick: under sampling an estimated 5 MB/s per collector | A collector polls for the range that its witnesses need, five times per second if one waits and once otherwise. Over 256 defects are merged by widening |
+| When the deadline has passed | By the wall clock, which makes a slow recovery look like late data | By the receive time through which all collectors have delivered their receipts |
+| When a trace is whole | Contiguous step numbers; a fork to an executor takes a step and has no event | Every implied entry and call is present, and the trace's windows were complete before its lookup began |
+
+## Wrong guesses
+
+**A batch's seal bounds its events.** A large batch is split and only the last part advances the seal, so a missing first
+part spoiled a range of length zero. Reading the emitter showed this before any test did. Batches now state their creation time.
+
+**Refused incomplete offers can be dropped.** The controller also refuses when it is busy. After an outage about 200
+incomplete witnesses fell due at once, and in one fault run 120 of 2,913 conflicts had no finding at all. The simulation
+had missed it, because its controller accepted every offer.
+
+**A missing batch in a replay is a loss.** Each collector deletes segments at its own time, so the oldest seconds of a
+replay have holes, and races that had been analyzed minutes before came back as `incomplete`. Witnesses older than horizon plus
+deadline whose only defect is a missing batch are now discarded. A real loss that analysis first reaches that late shows
+only in the window counts.
+
+**Services have few key patterns.** Keys such as `cart:alice` give one pattern each. From 256 a service counts as touching all.
+
+## What the simulation found
+
+Of the first 1,500 histories, 8 failed after the ledger fix in log-and-sharding.md.
+
+- In 3, a collector's clock jumped, dragged its emitters' clocks, and a lost update looked sequential. Values now outrank
+  times for consecutive writes.
+- In 5, the checker was wrong. It required every access in a candidate's seconds to have arrived, including a write to another
+  key that a seal had announced as in flight, which by design holds only its own key open. It now exempts exactly those.
