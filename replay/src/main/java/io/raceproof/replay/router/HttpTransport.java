@@ -1,6 +1,7 @@
 package io.raceproof.replay.router;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -98,6 +99,10 @@ public final class HttpTransport {
             "HTTP/1.1 " + response.status() + " ",
             response.headers(),
             hasBody(request.method(), response.status()) ? response.body().content() : Bytes.EMPTY);
+        if (response.status() == ReplayEnvironment.TIMEOUT_STATUS) {
+          // The JDK's client abandons such a connection without closing it.
+          return;
+        }
       }
     } catch (HttpException e) {
       throw new IOException("malformed request to " + destination, e);
