@@ -2,6 +2,7 @@ package io.raceproof.agent.context;
 
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -50,6 +51,11 @@ public interface Backend extends UnwatchedCounter {
 
   /** Blocks until the private server that {@code pending} addresses is ready for it. */
   default void prepareStore(Operation pending) {}
+
+  /** Returns the reply to {@code pending} from a private store that has no network server. */
+  default Bytes executeOperation(Operation pending) {
+    return Bytes.EMPTY;
+  }
 
   /** Announces a call before it is sent, without blocking. The request may lack its body. */
   default void announceCall(Event pending) {}

@@ -27,6 +27,11 @@ public final class Hooks {
               "java.lang.VirtualThread"),
           Hook.forBootstrap(
               "redis-consumer", ROOT + "redis", "java.util.concurrent.CompletableFuture"),
+          Hook.forLibrary(
+              "kafka",
+              ROOT + "kafka",
+              "org.apache.kafka.clients.",
+              "org.springframework.kafka.listener.KafkaMessageListenerContainer"),
           Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
           Hook.forLibrary("lettuce", ROOT + "lettuce", "io.lettuce.core.protocol."),
           Hook.forLibrary(

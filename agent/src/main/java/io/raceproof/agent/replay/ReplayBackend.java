@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -104,6 +105,11 @@ public final class ReplayBackend implements Backend {
   @Override
   public void prepareStore(Operation pending) {
     host.awaitReply(new AgentMessage.StoreQuery(pending));
+  }
+
+  @Override
+  public Bytes executeOperation(Operation pending) {
+    return host.awaitReply(new AgentMessage.StoreRequest(pending));
   }
 
   @Override

@@ -22,6 +22,9 @@ public sealed interface AgentMessage {
   /** Asks to prepare and route the private server for a pending operation. The reply is empty. */
   record StoreQuery(Operation pending) implements AgentMessage {}
 
+  /** Asks a private store without a network server to execute an operation, and for its reply. */
+  record StoreRequest(Operation pending) implements AgentMessage {}
+
   /** Asks for a task's {@link TaskValues}. The reply is empty for a task outside the run. */
   record ValuesQuery(long traceId, StepPath taskPath) implements AgentMessage {}
 

@@ -20,6 +20,7 @@ final class AgentMessageCodec {
     NAME_QUERY,
     ROUTE_QUERY,
     STORE_QUERY,
+    STORE_REQUEST,
     VALUES_QUERY,
     CALL_STARTED,
     GATE_REACHED,
@@ -50,10 +51,10 @@ final class AgentMessageCodec {
       writer.writeVarLong(query.port());
     } else if (message instanceof AgentMessage.StoreQuery query) {
       writer.writeEnum(Type.STORE_QUERY);
-      writer.writeEnum(query.pending().protocol());
-      writer.writeString(query.pending().target());
-      writer.writeBytes(query.pending().request());
-      writer.writeBytes(query.pending().seedHints());
+      writePending(query.pending(), writer);
+    } else if (message instanceof AgentMessage.StoreRequest request) {
+      writer.writeEnum(Type.STORE_REQUEST);
+      writePending(request.pending(), writer);
     } else if (message instanceof AgentMessage.ValuesQuery query) {
       writer.writeEnum(Type.VALUES_QUERY);
       writer.writeLong(query.traceId());
@@ -90,15 +91,8 @@ final class AgentMessageCodec {
       case LISTENING -> new AgentMessage.Listening(reader.readVarInt(), reader.readVarInt());
       case NAME_QUERY -> new AgentMessage.NameQuery(reader.readString());
       case ROUTE_QUERY -> new AgentMessage.RouteQuery(reader.readString(), reader.readVarInt());
-      case STORE_QUERY ->
-          new AgentMessage.StoreQuery(
-              new Operation(
-                  reader.readEnum(Protocol.values()),
-                  reader.readString(),
-                  reader.readBytes(),
-                  Bytes.EMPTY,
-                  Completion.PENDING,
-                  reader.readBytes()));
+      case STORE_QUERY -> new AgentMessage.StoreQuery(readPending(reader));
+      case STORE_REQUEST -> new AgentMessage.StoreRequest(readPending(reader));
       case VALUES_QUERY ->
           new AgentMessage.ValuesQuery(reader.readLong(), StepPath.readFrom(reader));
       case CALL_STARTED -> new AgentMessage.CallStarted(EventCodec.readEvent(reader));
@@ -116,5 +110,22 @@ final class AgentMessageCodec {
       case WITHDRAWN -> new AgentMessage.Withdrawn();
       case EVENT_COMPLETED -> new AgentMessage.EventCompleted(EventCodec.readEvent(reader));
     };
+  }
+
+  private static void writePending(Operation pending, ByteWriter writer) {
+    writer.writeEnum(pending.protocol());
+    writer.writeString(pending.target());
+    writer.writeBytes(pending.request());
+    writer.writeBytes(pending.seedHints());
+  }
+
+  private static Operation readPending(ByteReader reader) {
+    return new Operation(
+        reader.readEnum(Protocol.values()),
+        reader.readString(),
+        reader.readBytes(),
+        Bytes.EMPTY,
+        Completion.PENDING,
+        reader.readBytes());
   }
 }

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.util.Comparator;
@@ -42,12 +43,7 @@ public final class Events {
 
   /** Whether the broker hands out the two events' messages in publish order. */
   public static boolean shareQueue(Event first, Event second) {
-    return first.messages().stream()
-        .anyMatch(
-            link ->
-                link.orderingKey() != 0
-                    && second.messages().stream()
-                        .anyMatch(other -> other.orderingKey() == link.orderingKey()));
+    return MessageLink.shareOrderingKey(first.messages(), second.messages());
   }
 
   /** Whether the events access one resource and at least one of them may write it. */

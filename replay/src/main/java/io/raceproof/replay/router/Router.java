@@ -1,5 +1,6 @@
 package io.raceproof.replay.router;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.StoreAddress;
@@ -49,6 +50,11 @@ public final class Router {
   /** Routes the address of {@code pending} to a private server that is ready for it. */
   public void prepareStore(Operation pending) throws IOException {
     addRoute(stores.prepareStore(pending));
+  }
+
+  /** Passes {@code pending} to a private store that has no network server. */
+  public Bytes executeOperation(Operation pending) throws IOException {
+    return stores.getStore(pending).executeOperation(pending);
   }
 
   public InetAddress resolveName(String hostName) throws UnknownHostException {

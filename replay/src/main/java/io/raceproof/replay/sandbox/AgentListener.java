@@ -76,6 +76,8 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
         SandboxLog.printLine("host", e);
       }
       connection.writeReply(request.id(), Bytes.EMPTY);
+    } else if (message instanceof AgentMessage.StoreRequest storeRequest) {
+      connection.writeReply(request.id(), router.executeOperation(storeRequest.pending()));
     } else if (message instanceof AgentMessage.ValuesQuery query) {
       connection.writeReply(
           request.id(),

@@ -9,9 +9,13 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.Gate;
 import io.raceproof.replay.store.PrivateStore;
+import io.raceproof.replay.store.QueuedMessage;
+import io.raceproof.replay.store.StoreDriver;
+import io.raceproof.replay.store.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +32,7 @@ final class Deliveries {
   private static final int MAX_EMPTY_POLL_COUNT = 32;
 
   /** A consumer that requeues until another actor moves must not loop forever when run alone. */
-  private static final int MAX_UNRECORDED_COUNT = 8;
+  private static final int MAX_UNRECORDED_COUNT = 12;
 
   private final RunContext context;
   private final RunLog log;
@@ -37,6 +41,9 @@ final class Deliveries {
   private final Set<Long> usedTraceIds = new HashSet<>();
   private int emptyPollCount;
   private int unrecordedCount;
+
+  /** Whether a consumer was still retrying at the limit, with its queue held up behind it. */
+  private boolean queueStalled;
 
   Deliveries(RunContext context, RunLog log, List<Integer> activeActors) {
     this.context = context;
@@ -47,7 +54,7 @@ final class Deliveries {
   /** Queues the recorded message that starts {@code actor}. */
   void addRecorded(int actor, Event entry) {
     usedTraceIds.add(entry.position().traceId());
-    pending.add(new Pending(actor, entry, true, false));
+    pending.add(new Pending(actor, entry, null, false));
   }
 
   /** Queues the deliveries of what {@code publish} has just published: one for each consumer. */
@@ -60,14 +67,12 @@ final class Deliveries {
             .map(plan.recording()::listDeliveries)
             .orElse(List.of());
     Stream<Event> examples =
-        plan.recording()
-            .streamEvents()
-            .filter(event -> Events.isDelivery(event) && Events.shareQueue(event, publish.event()));
+        plan.recording().streamEvents().filter(event -> reachesConsumer(publish.event(), event));
     Set<Site> consumers = new HashSet<>();
     boolean requeued =
         plan.recording()
                 .streamEnclosingEntries(publish.event())
-                .anyMatch(entry -> Events.shareQueue(entry, publish.event()))
+                .anyMatch(entry -> reachesConsumer(publish.event(), entry))
             || plan.recording().getTrace(publish.event().position().traceId()).events().isEmpty();
     for (Event entry :
         Stream.concat(recorded.stream(), examples)
@@ -79,7 +84,11 @@ final class Deliveries {
           && (newConsumer || rootIndex >= 0)
           && usedTraceIds.add(entry.position().traceId())) {
         pending.add(
-            new Pending(rootIndex >= 0 ? rootIndex : publish.actorIndex(), entry, false, requeued));
+            new Pending(
+                rootIndex >= 0 ? rootIndex : publish.actorIndex(),
+                entry,
+                publish.event(),
+                requeued));
       } else if (newConsumer && unrecordedCount++ < MAX_UNRECORDED_COUNT) {
         long traceId =
             Hashing.combineHashes(Hashing.hashText(publish.stepKey()), entry.site().id());
@@ -87,10 +96,27 @@ final class Deliveries {
             new Pending(
                 publish.actorIndex(),
                 Events.moveEntry(entry, traceId, entry.getPath()),
-                false,
+                publish.event(),
                 requeued));
+      } else if (newConsumer) {
+        queueStalled |= rewindsQueue(publish.event());
       }
     }
+    pending.sort(Comparator.comparing(message -> !rewindsQueue(message.publish)));
+  }
+
+  private static boolean reachesConsumer(Event publish, Event entry) {
+    return Events.isDelivery(entry)
+        && entry.operation().protocol() == publish.operation().protocol()
+        && getDriver(publish).reachesConsumer(publish, entry);
+  }
+
+  private static boolean rewindsQueue(@Nullable Event publish) {
+    return publish != null && getDriver(publish).rewindsQueue(publish);
+  }
+
+  private static StoreDriver getDriver(Event event) {
+    return StoreDrivers.findDriver(event.operation().protocol()).orElseThrow();
   }
 
   boolean hasStarted(Event entry) {
@@ -100,7 +126,7 @@ final class Deliveries {
 
   /** Whether a recorded message that starts an actor has found no consumer. */
   boolean hasUndeliveredRoot() {
-    return pending.stream().anyMatch(Pending::injected);
+    return pending.stream().anyMatch(message -> message.isInjected() || queueStalled);
   }
 
   /** {@code readiness} says whether a recorded entry may start. */
@@ -109,14 +135,14 @@ final class Deliveries {
     List<Move> moves = new ArrayList<>();
     for (Pending message : pending) {
       boolean queuedBehind =
-          !message.injected
+          !message.isInjected()
               && pending.stream()
                   .takeWhile(other -> !other.equals(message))
                   .anyMatch(
                       other ->
-                          !other.injected
+                          !other.isInjected()
                               && other.entry.site().equals(message.entry.site())
-                              && Events.shareQueue(other.entry, message.entry));
+                              && other.sharesQueue(message));
       if (queuedBehind
           || (message.actor != RunStep.SHARED_ACTOR && !activeActors.contains(message.actor))) {
         continue;
@@ -158,7 +184,7 @@ final class Deliveries {
   private Move createStart(Gate.Delivery gate) {
     Pending message =
         pending.stream()
-            .filter(each -> !each.injected && Events.shareQueue(each.entry, gate.event()))
+            .filter(each -> !each.isInjected() && Events.shareQueue(each.entry, gate.event()))
             .findFirst()
             .orElseGet(
                 () ->
@@ -168,7 +194,7 @@ final class Deliveries {
                             gate.event(),
                             Hashing.mixBits(log.getCompletedSteps().size() + 1L),
                             gate.event().getPath()),
-                        false,
+                        null,
                         false));
     return new Move(message.actor, Move.Readiness.READY, () -> startHandler(gate, message));
   }
@@ -178,8 +204,7 @@ final class Deliveries {
       Operation operation = poll.event().operation();
       PrivateStore store = context.stores().getStore(operation);
       if (operation.protocol() == message.entry.operation().protocol()
-          && store.canReceive(operation, message.entry)
-          && (message.injected || store.hasMessage(operation, getConsumerId(poll)))) {
+          && store.canDeliver(operation, getConsumerId(poll), message.toMessage())) {
         return poll;
       }
     }
@@ -190,7 +215,7 @@ final class Deliveries {
     pending.remove(message);
     Set<Long> earlierGateIds =
         context.testbed().listGates().stream().map(Gate::id).collect(Collectors.toSet());
-    releasePoll(poll, message.injected ? message.entry : null);
+    releasePoll(poll, message.toMessage());
     context.testbed().listGates().stream()
         .filter(gate -> gate instanceof Gate.Delivery && !earlierGateIds.contains(gate.id()))
         .findFirst()
@@ -204,7 +229,7 @@ final class Deliveries {
         pending.stream()
             .filter(
                 other ->
-                    !other.injected
+                    !other.isInjected()
                         && other.entry.site().equals(message.entry.site())
                         && Events.shareQueue(other.entry, message.entry))
             .limit(Math.max(0, gate.event().messages().size() - 1))
@@ -213,11 +238,14 @@ final class Deliveries {
     context.testbed().releaseDelivery(gate, message.entry);
   }
 
-  private void releasePoll(Gate.Poll poll, @Nullable Event recordedDelivery) throws IOException {
-    context
-        .stores()
-        .getStore(poll.event().operation())
-        .preparePoll(poll.event().operation(), getConsumerId(poll), recordedDelivery);
+  private void releasePoll(Gate.Poll poll, @Nullable QueuedMessage message) throws IOException {
+    Operation operation = poll.event().operation();
+    PrivateStore store = context.stores().getStore(operation);
+    if (message == null) {
+      store.preparePoll(operation, getConsumerId(poll), null);
+    } else {
+      store.prepareDelivery(operation, getConsumerId(poll), message);
+    }
     context.testbed().releaseGate(poll);
   }
 
@@ -228,8 +256,24 @@ final class Deliveries {
   /**
    * A message that {@code actor} will handle as {@code entry}.
    *
-   * @param injected whether it comes from the recording, and not from a publish of this run
+   * @param publish the command of this run that published it; null if it comes from the recording
    * @param requeued whether its consumer published it, to retry later
    */
-  private record Pending(int actor, Event entry, boolean injected, boolean requeued) {}
+  private record Pending(int actor, Event entry, @Nullable Event publish, boolean requeued) {
+    boolean isInjected() {
+      return publish == null;
+    }
+
+    /** Another build may publish to one queue what the recorded build spread over two. */
+    boolean sharesQueue(Pending other) {
+      return Events.shareQueue(entry, other.entry)
+          || (publish != null
+              && other.publish != null
+              && Events.shareQueue(publish, other.publish));
+    }
+
+    QueuedMessage toMessage() {
+      return new QueuedMessage(entry, publish);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.replay.store;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * server. One thread calls it, while no service command is executing.
  */
 public interface PrivateStore extends Closeable {
-  /** Returns the loopback port on which services reach the server. */
+  /**
+   * Returns the loopback port on which services reach the server; 0 if they use {@link
+   * #executeOperation}.
+   */
   int getPort();
 
   /**
@@ -67,4 +71,22 @@ public interface PrivateStore extends Closeable {
    */
   default void preparePoll(Operation poll, String consumerId, @Nullable Event recordedDelivery)
       throws IOException {}
+
+  /** Executes an operation that an agent sends over its gate connection. Any thread may call it. */
+  default Bytes executeOperation(Operation pending) {
+    return Bytes.EMPTY;
+  }
+
+  /** Whether {@code poll} may return {@code message} now. */
+  default boolean canDeliver(Operation poll, String consumerId, QueuedMessage message)
+      throws IOException {
+    return canReceive(poll, message.entry())
+        && (message.publish() == null || hasMessage(poll, consumerId));
+  }
+
+  /** As {@link #preparePoll}, for a poll that must return {@code message}. */
+  default void prepareDelivery(Operation poll, String consumerId, QueuedMessage message)
+      throws IOException {
+    preparePoll(poll, consumerId, message.publish() == null ? message.entry() : null);
+  }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.replay.store;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import java.io.IOException;
@@ -21,6 +22,16 @@ public interface StoreDriver {
 
   /** Renders a command's result, in full. Equivalent results have equal text. */
   String describeResult(Event command);
+
+  /** Whether the consumer of {@code delivery} receives what {@code publish} publishes. */
+  default boolean reachesConsumer(Event publish, Event delivery) {
+    return MessageLink.shareOrderingKey(publish.messages(), delivery.messages());
+  }
+
+  /** Whether {@code publish} returns a message to the head of its queue. */
+  default boolean rewindsQueue(Event publish) {
+    return false;
+  }
 
   /** Returns the expiries that {@code commands}, in recorded order, show. */
   default List<Expiry> findExpiries(List<Event> commands) {

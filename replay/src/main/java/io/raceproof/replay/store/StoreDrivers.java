@@ -1,6 +1,7 @@
 package io.raceproof.replay.store;
 
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.replay.store.kafka.KafkaDriver;
 import io.raceproof.replay.store.redis.RedisDriver;
 import io.raceproof.replay.store.sql.SqlDriver;
 import java.util.List;
@@ -8,7 +9,8 @@ import java.util.Optional;
 
 /** The supported kinds of store. */
 public final class StoreDrivers {
-  private static final List<StoreDriver> DRIVERS = List.of(new RedisDriver(), new SqlDriver());
+  private static final List<StoreDriver> DRIVERS =
+      List.of(new RedisDriver(), new SqlDriver(), new KafkaDriver());
 
   private StoreDrivers() {}
 

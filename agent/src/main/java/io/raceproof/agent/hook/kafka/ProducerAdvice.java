@@ -1,0 +1,72 @@
+package io.raceproof.agent.hook.kafka;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.MethodName;
+import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.Advice.Thrown;
+import java.util.List;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Records what a {@code KafkaProducer} publishes, without changing the records. */
+final class ProducerAdvice {
+  static final String PRODUCER = "org.apache.kafka.clients.producer.KafkaProducer";
+  private static final String SEND =
+      "send(Lorg/apache/kafka/clients/producer/ProducerRecord;Lorg/apache/kafka/clients/producer/Callback;)";
+  private static final ThreadLocal<Send> CURRENT_SEND = new ThreadLocal<>();
+
+  private ProducerAdvice() {}
+
+  @Before(type = PRODUCER, method = SEND, replaceArgument = 1)
+  static Callback beginSend(@This Object producer, @Argument(1) @Nullable Callback callback) {
+    Send send = new Send(ProducerState.getState(producer), callback);
+    CURRENT_SEND.set(send);
+    return send;
+  }
+
+  /** Every version passes the serialized key and value to {@code partition}. */
+  @Before(type = PRODUCER, method = "partition")
+  static void publishRecord(
+      @Argument(0) ProducerRecord<?, ?> record,
+      @Argument(1) byte @Nullable [] key,
+      @Argument(2) byte @Nullable [] value) {
+    Send send = CURRENT_SEND.get();
+    if (send == null) {
+      AgentRuntime.getBackend()
+          .countUnwatched("kafka", "send whose interceptor or serializer sends");
+    } else {
+      send.publishRecord(record, key, value);
+    }
+  }
+
+  @After(type = PRODUCER, method = SEND)
+  static void endSend(@Thrown @Nullable Throwable failure) {
+    Send send = CURRENT_SEND.get();
+    CURRENT_SEND.remove();
+    if (send != null && failure != null) {
+      send.abortSend(failure);
+    }
+  }
+
+  @Before(type = PRODUCER, method = "beginTransaction", skipBody = true)
+  static @Nullable Object beginTransaction(@This Object producer) {
+    ProducerState.getState(producer).beginTransaction();
+    return SandboxCluster.skipInReplay();
+  }
+
+  @Before(
+      type = PRODUCER,
+      method = {"commitTransaction", "abortTransaction"},
+      skipBody = true)
+  static @Nullable Object endTransaction(@This Object producer, @MethodName String method) {
+    List<Publish> publishes = ProducerState.getState(producer).endTransaction();
+    if (method.equals("commitTransaction")) {
+      publishes.forEach(Publish::beginCommand);
+    }
+    return SandboxCluster.skipInReplay();
+  }
+}

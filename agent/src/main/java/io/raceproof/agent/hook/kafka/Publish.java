@@ -1,0 +1,69 @@
+package io.raceproof.agent.hook.kafka;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.kafka.ConsumerIdentity;
+import io.raceproof.protocol.kafka.KafkaOperation;
+import io.raceproof.protocol.kafka.KafkaRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The command that makes one record available to consumers. Thread-safe. */
+final class Publish {
+  private final KafkaOperation operation;
+  private final CompletableFuture<KafkaRecord> storedRecord = new CompletableFuture<>();
+
+  Publish(KafkaOperation.Type type, ConsumerIdentity consumer, KafkaRecord record) {
+    operation = new KafkaOperation(type, consumer, List.of(record));
+  }
+
+  KafkaRecord getRecord() {
+    return operation.records().get(0);
+  }
+
+  /**
+   * Takes the current task's next step, and in replay mode waits at its gate. The event is emitted
+   * once the outcome is known, which may be the case already.
+   */
+  void beginCommand() {
+    Resource topic = KafkaOperation.createResource(getRecord().topic());
+    Command command = Command.begin(topic.hashKey());
+    if (command == null) {
+      return;
+    }
+    List<Access> accesses =
+        List.of(new Access(topic, AccessType.APPEND, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN));
+    if (AgentRuntime.getBackend().isReplay()) {
+      Operation pending = operation.toOperation(Completion.PENDING);
+      command.gate(pending, accesses).join();
+      AgentRuntime.getBackend().executeOperation(pending);
+    }
+    // The stage is not a task of the application.
+    try (Activation ignored = Tracer.suppress()) {
+      var unused =
+          storedRecord.whenComplete(
+              (stored, failure) ->
+                  command.finish(
+                      operation.toOperation(
+                          stored == null ? Completion.FAILED : Completion.REPLIED),
+                      accesses,
+                      stored == null ? List.of() : List.of(stored.toLink())));
+    }
+  }
+
+  void completeAt(KafkaRecord.Position position) {
+    storedRecord.complete(getRecord().withPosition(position));
+  }
+
+  void failWith(Throwable failure) {
+    storedRecord.completeExceptionally(failure);
+  }
+}

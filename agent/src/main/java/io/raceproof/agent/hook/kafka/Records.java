@@ -1,0 +1,84 @@
+package io.raceproof.agent.hook.kafka;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.util.Reflection;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.kafka.KafkaRecord;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** Copies records out of the client library, redacted. */
+final class Records {
+  private Records() {}
+
+  static KafkaRecord copyProduced(
+      ProducerRecord<?, ?> record, byte @Nullable [] key, byte @Nullable [] value) {
+    KafkaRecord.Position position =
+        new KafkaRecord.Position(
+            Objects.requireNonNullElse(record.partition(), KafkaRecord.UNASSIGNED),
+            KafkaRecord.UNASSIGNED,
+            Objects.requireNonNullElse(record.timestamp(), (long) KafkaRecord.UNASSIGNED));
+    return new KafkaRecord(
+        record.topic(),
+        position,
+        copyArray(key),
+        copyArray(value),
+        copyHeaders(record.headers().toArray()));
+  }
+
+  /**
+   * Reads the bytes from {@code serialized}, the library's internal record, because a deserializer
+   * may remove headers. Its package differs between versions.
+   */
+  static KafkaRecord copyFetched(ConsumerRecord<?, ?> record, Object serialized) {
+    return new KafkaRecord(
+        record.topic(),
+        new KafkaRecord.Position(record.partition(), record.offset(), record.timestamp()),
+        copyBuffer((ByteBuffer) Reflection.invokeGetter(serialized, "key")),
+        copyBuffer((ByteBuffer) Reflection.invokeGetter(serialized, "value")),
+        copyHeaders((Header[]) Reflection.requireProperty(serialized, "headers")));
+  }
+
+  static TopicPartition getPartition(KafkaRecord record) {
+    return new TopicPartition(record.topic(), record.position().partition());
+  }
+
+  private static @Nullable Bytes copyArray(byte @Nullable [] array) {
+    return array == null ? null : copyBuffer(ByteBuffer.wrap(array));
+  }
+
+  private static @Nullable Bytes copyBuffer(@Nullable ByteBuffer buffer) {
+    if (buffer == null) {
+      return null;
+    }
+    byte[] copy = new byte[buffer.remaining()];
+    buffer.duplicate().get(copy);
+    return Bytes.wrap(AgentRuntime.getRedactor().redactValue(copy));
+  }
+
+  private static List<KafkaRecord.Header> copyHeaders(Header[] headers) {
+    return Arrays.stream(headers)
+        .map(header -> new KafkaRecord.Header(header.key(), redactHeader(header)))
+        .toList();
+  }
+
+  /** A header's value may be binary, which ISO-8859-1 preserves. */
+  private static @Nullable Bytes redactHeader(Header header) {
+    if (header.value() == null) {
+      return null;
+    }
+    String value = new String(header.value(), StandardCharsets.ISO_8859_1);
+    String name = header.key().toLowerCase(Locale.ROOT);
+    return Bytes.wrap(
+        AgentRuntime.getRedactor().redactHeader(name, value).getBytes(StandardCharsets.ISO_8859_1));
+  }
+}

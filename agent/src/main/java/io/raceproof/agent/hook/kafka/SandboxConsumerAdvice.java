@@ -1,0 +1,152 @@
+package io.raceproof.agent.hook.kafka;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.MethodName;
+import io.raceproof.agent.weave.Advice.This;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * In replay mode, answers the {@code KafkaConsumer} methods that need a broker or a real
+ * assignment.
+ */
+final class SandboxConsumerAdvice {
+  private static final String CONSUMER = ConsumerAdvice.CONSUMER;
+  private static final String LISTENER =
+      "Lorg/apache/kafka/clients/consumer/ConsumerRebalanceListener;";
+
+  private SandboxConsumerAdvice() {}
+
+  @After(type = CONSUMER, method = ConsumerAdvice.CONSTRUCTOR)
+  static void addConsumer(
+      @This Object consumer,
+      @Argument(0) ConsumerConfig config,
+      @Argument(1) @Nullable Deserializer<?> key,
+      @Argument(2) @Nullable Deserializer<?> value) {
+    if (AgentRuntime.getBackend().isReplay()) {
+      SandboxConsumer.addConsumer(consumer, new RecordDeserializer(config, key, value));
+    }
+  }
+
+  @After(type = CONSUMER, method = "subscribe")
+  static void subscribeTo(@This Object consumer, @Argument(0) Object subscription) {
+    updateConsumer(consumer, sandboxed -> sandboxed.subscribeTo(subscription));
+  }
+
+  @After(
+      type = CONSUMER,
+      method = {
+        "subscribe(Ljava/util/Collection;" + LISTENER,
+        "subscribe(Ljava/util/regex/Pattern;" + LISTENER
+      })
+  static void setListener(@This Object consumer, @Argument(1) ConsumerRebalanceListener listener) {
+    updateConsumer(consumer, sandboxed -> sandboxed.setListener(listener));
+  }
+
+  @After(type = CONSUMER, method = "assign")
+  static void assignPartitions(
+      @This Object consumer, @Argument(0) Collection<TopicPartition> partitions) {
+    updateConsumer(consumer, sandboxed -> sandboxed.assignPartitions(partitions));
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"pause", "resume"},
+      skipBody = true)
+  static @Nullable Object setPaused(
+      @This Object consumer,
+      @MethodName String method,
+      @Argument(0) Collection<TopicPartition> partitions) {
+    updateConsumer(consumer, sandboxed -> sandboxed.setPaused(partitions, method.equals("pause")));
+    return SandboxCluster.skipInReplay();
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"assignment", "paused"},
+      skipBody = true)
+  static @Nullable Set<TopicPartition> getPartitions(
+      @This Object consumer, @MethodName String method) {
+    SandboxConsumer sandboxed = SandboxConsumer.findConsumer(consumer);
+    if (sandboxed == null) {
+      return null;
+    }
+    return method.equals("paused") ? sandboxed.getPausedPartitions() : sandboxed.getAssignment();
+  }
+
+  @Before(type = CONSUMER, method = "position", skipBody = true)
+  static @Nullable Long getPosition(@This Object consumer, @Argument(0) TopicPartition partition) {
+    SandboxConsumer sandboxed = SandboxConsumer.findConsumer(consumer);
+    return sandboxed == null ? null : sandboxed.getPosition(partition);
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"commitSync", "commitAsync()", "seekToBeginning", "seekToEnd", "enforceRebalance"},
+      skipBody = true)
+  static @Nullable Object skipRequest() {
+    return SandboxCluster.skipInReplay();
+  }
+
+  @Before(type = CONSUMER, method = "commitAsync(Lorg/", skipBody = true)
+  static @Nullable Object commitPositions(@Argument(0) @Nullable OffsetCommitCallback callback) {
+    return commitOffsets(Map.of(), callback);
+  }
+
+  @Before(type = CONSUMER, method = "commitAsync(Ljava/util/Map;", skipBody = true)
+  static @Nullable Object commitOffsets(
+      @Argument(0) Map<TopicPartition, OffsetAndMetadata> offsets,
+      @Argument(1) @Nullable OffsetCommitCallback callback) {
+    if (callback != null && AgentRuntime.getBackend().isReplay()) {
+      callback.onComplete(offsets, null);
+    }
+    return SandboxCluster.skipInReplay();
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"committed(Ljava/util/Set;", "offsetsForTimes", "listTopics"},
+      skipBody = true)
+  static @Nullable Map<?, ?> getEmptyMap() {
+    return SandboxCluster.answerInReplay(new HashMap<>());
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"beginningOffsets", "endOffsets"},
+      skipBody = true)
+  static @Nullable Map<TopicPartition, Long> getOffsets(
+      @Argument(0) Collection<TopicPartition> partitions) {
+    return SandboxCluster.answerInReplay(
+        partitions.stream()
+            .distinct()
+            .collect(Collectors.toMap(partition -> partition, partition -> 0L)));
+  }
+
+  @Before(type = CONSUMER, method = "currentLag", skipBody = true)
+  static @Nullable Object getLag() {
+    return SandboxCluster.answerInReplay(OptionalLong.of(0));
+  }
+
+  private static void updateConsumer(Object consumer, Consumer<SandboxConsumer> update) {
+    SandboxConsumer sandboxed = SandboxConsumer.findConsumer(consumer);
+    if (sandboxed != null) {
+      update.accept(sandboxed);
+    }
+  }
+}

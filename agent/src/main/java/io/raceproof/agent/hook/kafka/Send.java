@@ -1,0 +1,86 @@
+package io.raceproof.agent.hook.kafka;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.kafka.ConsumerIdentity;
+import io.raceproof.protocol.kafka.KafkaOperation;
+import io.raceproof.protocol.kafka.KafkaRecord;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code KafkaProducer.send}. It replaces the caller's callback, and completes on any
+ * thread.
+ */
+final class Send implements Callback {
+  private final ProducerState producer;
+  private final @Nullable Callback callback;
+  private volatile @Nullable Task callbackTask;
+  private volatile @Nullable Publish publish;
+
+  Send(ProducerState producer, @Nullable Callback callback) {
+    this.producer = producer;
+    this.callback = callback;
+  }
+
+  /** Call it on the sending thread. Only the first call has an effect. */
+  void publishRecord(ProducerRecord<?, ?> record, byte @Nullable [] key, byte @Nullable [] value) {
+    if (publish == null) {
+      Publish created =
+          new Publish(
+              KafkaOperation.Type.SEND,
+              ConsumerIdentity.NONE,
+              Records.copyProduced(record, key, value));
+      publish = created;
+      producer.addPublish(created);
+      callbackTask = callback == null ? null : Tracer.forkCurrentTask();
+    }
+  }
+
+  /** Ends a call that threw {@code failure}, whose callback will not run. */
+  void abortSend(Throwable failure) {
+    if (publish != null) {
+      publish.failWith(failure);
+    }
+    endCallbackTask();
+  }
+
+  @Override
+  public void onCompletion(RecordMetadata metadata, @Nullable Exception failure) {
+    if (publish != null) {
+      completePublish(publish, metadata, failure);
+    }
+    if (callback != null) {
+      try (Activation ignored = Tracer.activateWorker(callbackTask)) {
+        callback.onCompletion(metadata, failure);
+      } finally {
+        endCallbackTask();
+      }
+    }
+  }
+
+  private static void completePublish(
+      Publish publish, RecordMetadata metadata, @Nullable Exception failure) {
+    if (failure != null) {
+      publish.failWith(failure);
+    } else if (AgentRuntime.getBackend().isReplay()) {
+      publish.completeAt(publish.getRecord().position());
+    } else {
+      if (!metadata.hasOffset()) {
+        AgentRuntime.getBackend().countUnwatched("kafka", "link from a send with acks=0");
+      }
+      publish.completeAt(
+          new KafkaRecord.Position(metadata.partition(), metadata.offset(), metadata.timestamp()));
+    }
+  }
+
+  private void endCallbackTask() {
+    if (callbackTask != null) {
+      callbackTask.end();
+    }
+  }
+}

@@ -1,0 +1,3 @@
+package com.example.shop.tracking;
+
+public record StatusChanged(long orderId, String status) {}

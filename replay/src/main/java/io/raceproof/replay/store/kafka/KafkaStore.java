@@ -1,0 +1,193 @@
+package io.raceproof.replay.store.kafka;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.kafka.ConsumerIdentity;
+import io.raceproof.protocol.kafka.KafkaOperation;
+import io.raceproof.protocol.kafka.KafkaRecord;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.run.StoredValue;
+import io.raceproof.replay.store.PrivateStore;
+import io.raceproof.replay.store.QueuedMessage;
+import io.raceproof.replay.store.Seed;
+import io.raceproof.replay.store.UnknownRead;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * The topics and consumer groups of one run, in memory. The scheduler keeps each partition's
+ * records in order; this class decides which consumer may take one. Thread-safe.
+ *
+ * <ul>
+ *   <li>Records that one consumer handled in production go to one consumer in a run.
+ *   <li>In a group, a partition belongs to the consumer that took its last record until that
+ *       consumer polls again.
+ *   <li>After a seek, a partition delivers the repeated record before any other.
+ * </ul>
+ */
+final class KafkaStore implements PrivateStore, Seed {
+  private final Map<String, List<StoredValue.Element>> topics = new HashMap<>();
+  private final Map<Long, Long> consumersByRecordedId = new HashMap<>();
+  private final Map<GroupPartition, Long> owners = new HashMap<>();
+  private final Map<GroupPartition, Long> nextOffsets = new HashMap<>();
+  private final List<GroupPartition> pendingSeeks = new ArrayList<>();
+  private final Map<Long, KafkaOperation> preparedDeliveries = new HashMap<>();
+
+  /**
+   * Consumers without a group do not exclude each other, so {@code consumerId} is 0 for all others.
+   */
+  private record GroupPartition(String group, long consumerId, String topic, int partition) {
+    static GroupPartition of(ConsumerIdentity consumer, KafkaRecord record) {
+      return new GroupPartition(
+          consumer.group(),
+          consumer.group().isEmpty() ? consumer.id() : 0,
+          record.topic(),
+          record.position().partition());
+    }
+  }
+
+  @Override
+  public int getPort() {
+    return 0;
+  }
+
+  @Override
+  public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+    return this;
+  }
+
+  @Override
+  public synchronized void resetStores() {
+    topics.clear();
+    consumersByRecordedId.clear();
+    owners.clear();
+    nextOffsets.clear();
+    pendingSeeks.clear();
+    preparedDeliveries.clear();
+  }
+
+  @Override
+  public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+    return List.of();
+  }
+
+  @Override
+  public void restoreObservedValues(Event recordedCommand) {}
+
+  @Override
+  public synchronized List<StoreState.Entry> snapshotEntries() {
+    return topics.entrySet().stream()
+        .map(
+            topic ->
+                new StoreState.Entry(
+                    KafkaOperation.createResource(topic.getKey()),
+                    new StoredValue(StoredValue.Shape.SEQUENCE, topic.getValue())))
+        .toList();
+  }
+
+  @Override
+  public synchronized Bytes executeOperation(Operation pending) {
+    KafkaOperation operation = KafkaOperation.fromOperation(pending);
+    if (operation.type() == KafkaOperation.Type.POLL) {
+      return takeDelivery(operation.consumer());
+    }
+    KafkaRecord record = operation.records().get(0);
+    if (operation.type() == KafkaOperation.Type.SEEK) {
+      pendingSeeks.add(GroupPartition.of(operation.consumer(), record));
+    } else {
+      topics
+          .computeIfAbsent(record.topic(), unused -> new ArrayList<>())
+          .add(
+              new StoredValue.Element(
+                  Bytes.EMPTY, Objects.requireNonNullElse(record.value(), Bytes.EMPTY)));
+    }
+    return Bytes.EMPTY;
+  }
+
+  @Override
+  public synchronized boolean canDeliver(Operation poll, String processId, QueuedMessage message) {
+    ConsumerIdentity consumer = KafkaOperation.fromOperation(poll).consumer();
+    ConsumerIdentity recorded =
+        KafkaOperation.fromOperation(message.entry().operation()).consumer();
+    return consumer.group().equals(recorded.group())
+        && consumersByRecordedId.getOrDefault(recorded.id(), consumer.id()) == consumer.id()
+        && listRecords(consumer, message).stream()
+            .allMatch(
+                record -> {
+                  GroupPartition partition = GroupPartition.of(consumer, record);
+                  return record.topic().matches(consumer.topicRegex())
+                      && !owners.containsKey(partition)
+                      && (isSeek(message) || !pendingSeeks.contains(partition));
+                });
+  }
+
+  @Override
+  public synchronized void prepareDelivery(
+      Operation poll, String processId, QueuedMessage message) {
+    ConsumerIdentity consumer = KafkaOperation.fromOperation(poll).consumer();
+    consumersByRecordedId.put(
+        KafkaOperation.fromOperation(message.entry().operation()).consumer().id(), consumer.id());
+    preparedDeliveries.put(
+        consumer.id(),
+        new KafkaOperation(KafkaOperation.Type.DELIVERY, consumer, listRecords(consumer, message)));
+  }
+
+  @Override
+  public void close() {}
+
+  private Bytes takeDelivery(ConsumerIdentity consumer) {
+    owners.values().removeIf(owner -> owner == consumer.id());
+    KafkaOperation delivery = preparedDeliveries.remove(consumer.id());
+    if (delivery == null) {
+      return Bytes.EMPTY;
+    }
+    for (KafkaRecord record : delivery.records()) {
+      GroupPartition partition = GroupPartition.of(consumer, record);
+      owners.put(partition, consumer.id());
+      nextOffsets.merge(partition, record.position().offset() + 1, Math::max);
+      pendingSeeks.remove(partition);
+    }
+    return delivery.toBytes();
+  }
+
+  /**
+   * A record that the run sent takes the position of its recorded delivery, except that offsets
+   * never decrease.
+   */
+  private List<KafkaRecord> listRecords(ConsumerIdentity consumer, QueuedMessage message) {
+    List<KafkaRecord> recorded =
+        KafkaOperation.fromOperation(message.entry().operation()).records();
+    if (message.publish() == null) {
+      return recorded;
+    }
+    KafkaRecord sent = KafkaOperation.fromOperation(message.publish().operation()).records().get(0);
+    if (isSeek(message)) {
+      return List.of(sent);
+    }
+    KafkaRecord.Position position =
+        recorded.stream()
+            .min(Comparator.comparing(record -> !Objects.equals(record.key(), sent.key())))
+            .orElseThrow()
+            .position();
+    long nextOffset =
+        nextOffsets.getOrDefault(GroupPartition.of(consumer, sent.withPosition(position)), 0L);
+    return List.of(
+        sent.withPosition(
+            new KafkaRecord.Position(
+                position.partition(),
+                Math.max(position.offset(), nextOffset),
+                position.timestampMillis())));
+  }
+
+  private static boolean isSeek(QueuedMessage message) {
+    return message.publish() != null
+        && KafkaOperation.fromOperation(message.publish().operation()).type()
+            == KafkaOperation.Type.SEEK;
+  }
+}
