@@ -1,32 +1,32 @@
 package com.example.kafka;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import redis.clients.jedis.Jedis;
 
 /**
- * A service with plain poll loops. {@code POST /TOPIC/ID} runs one scenario on the Redis key {@code TOPIC:ID}.
- * Its arguments are the ports of Kafka, Redis and itself.
+ * A service with plain poll loops. {@code POST /TOPIC/ID} runs one scenario on the Redis key {@code
+ * TOPIC:ID}. Its arguments are the ports of Kafka, Redis and itself.
  */
 public final class KafkaScenarios {
   public static final List<String> BUGS = List.of("spread", "pooled", "premature", "shared");
@@ -42,18 +42,34 @@ public final class KafkaScenarios {
   private KafkaScenarios(int kafkaPort, int redisPort) {
     this.redisPort = redisPort;
     bootstrapServers = "127.0.0.1:" + kafkaPort;
-    producer = new KafkaProducer<>(Map.of("bootstrap.servers", bootstrapServers, "key.serializer", StringSerializer.class, "value.serializer", StringSerializer.class));
-    transactionalProducer = new KafkaProducer<>(Map.of("bootstrap.servers", bootstrapServers, "transactional.id", "scenarios"), new StringSerializer(), new StringSerializer());
+    producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "key.serializer",
+                StringSerializer.class,
+                "value.serializer",
+                StringSerializer.class));
+    transactionalProducer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", bootstrapServers, "transactional.id", "scenarios"),
+            new StringSerializer(),
+            new StringSerializer());
   }
 
   public static void main(String[] arguments) throws Exception {
-    new KafkaScenarios(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1])).startService(Integer.parseInt(arguments[2]));
+    new KafkaScenarios(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]))
+        .startService(Integer.parseInt(arguments[2]));
   }
 
   private void startService(int port) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrapServers))) {
       admin.describeCluster().clusterId().get();
-      admin.createTopics(TOPICS.stream().map(topic -> new NewTopic(topic, 2, (short) 1)).toList()).all().get();
+      admin
+          .createTopics(TOPICS.stream().map(topic -> new NewTopic(topic, 2, (short) 1)).toList())
+          .all()
+          .get();
     }
     transactionalProducer.initTransactions();
     for (String topic : TOPICS) {
@@ -64,14 +80,17 @@ public final class KafkaScenarios {
         startConsumer(topic, consumer -> consumer.subscribe(List.of(topic)));
       }
     }
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext("/", exchange -> {
-      try (exchange) {
-        String[] path = exchange.getRequestURI().getPath().split("/", -1);
-        runScenario(path[1], path[1] + ":" + path[2]);
-        exchange.sendResponseHeaders(204, -1);
-      }
-    });
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String[] path = exchange.getRequestURI().getPath().split("/", -1);
+            runScenario(path[1], path[1] + ":" + path[2]);
+            exchange.sendResponseHeaders(204, -1);
+          }
+        });
     server.start();
   }
 
@@ -122,20 +141,34 @@ public final class KafkaScenarios {
     return true;
   }
 
-  private void startConsumer(String group, Consumer<KafkaConsumer<String, String>> subscription) throws InterruptedException {
-    KafkaConsumer<String, String> consumer = new KafkaConsumer<>(Map.of(
-        "bootstrap.servers", bootstrapServers, "group.id", group, "auto.offset.reset", "earliest", "isolation.level", "read_committed",
-        "key.deserializer", StringDeserializer.class, "value.deserializer", StringDeserializer.class));
+  private void startConsumer(String group, Consumer<KafkaConsumer<String, String>> subscription)
+      throws InterruptedException {
+    KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "group.id",
+                group,
+                "auto.offset.reset",
+                "earliest",
+                "isolation.level",
+                "read_committed",
+                "key.deserializer",
+                StringDeserializer.class,
+                "value.deserializer",
+                StringDeserializer.class));
     subscription.accept(consumer);
     CountDownLatch assigned = new CountDownLatch(1);
-    threads.execute(() -> {
-      while (true) {
-        pollRecords(consumer);
-        if (!consumer.assignment().isEmpty()) {
-          assigned.countDown();
-        }
-      }
-    });
+    threads.execute(
+        () -> {
+          while (true) {
+            pollRecords(consumer);
+            if (!consumer.assignment().isEmpty()) {
+              assigned.countDown();
+            }
+          }
+        });
     assigned.await();
   }
 

@@ -1,7 +1,20 @@
 package io.raceproof.system.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.example.kafka.KafkaScenarios;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.protocol.json.Json;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,19 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import com.example.kafka.KafkaScenarios;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.faulttest.cluster.Commands;
-import java.io.File;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,21 +29,29 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * {@link KafkaScenarios} on a real broker, from the agent to the verdicts. The system property {@code
- * kafka.clients.jar} selects another version of the client.
+ * {@link KafkaScenarios} on a real broker, from the agent to the verdicts. The system property
+ * {@code kafka.clients.jar} selects another version of the client.
  */
 class KafkaReplayIT {
-  private static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("test.timeout.seconds", 600));
-  private static final List<String> JAVA = List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+  private static final Duration TIMEOUT =
+      Duration.ofSeconds(Long.getLong("test.timeout.seconds", 600));
+  private static final List<String> JAVA =
+      List.of(
+          Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+          "-Xmx256m",
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
-  private final int basePort = Integer.getInteger("test.base.port", 20_000 + 110 * ThreadLocalRandom.current().nextInt(100));
+  private final int basePort =
+      Integer.getInteger("test.base.port", 20_000 + 110 * ThreadLocalRandom.current().nextInt(100));
   private final int kafkaPort = basePort + 100;
   private final int redisPort = basePort + 102;
   private final int servicePort = basePort + 103;
   private final List<Process> processes = new ArrayList<>();
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
 
   @Test
   void confirmsEveryBugAndNoTwin() throws Exception {
@@ -52,23 +60,43 @@ class KafkaReplayIT {
     startService();
     sendTraffic();
 
-    await().atMost(TIMEOUT).pollInterval(Duration.ofSeconds(2)).untilAsserted(() -> {
-      JsonNode findings = runRaceproof("findings", "--state=all", "--json", "--api=http://127.0.0.1:" + basePort);
-      assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
-      assertThat(listScenarios(findings, "confirmed")).as("%s", findings).hasSameElementsAs(KafkaScenarios.BUGS);
-      assertThat(listScenarios(findings, "refuted")).as("%s", findings).containsAll(KafkaScenarios.TWINS);
-    });
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofSeconds(2))
+        .untilAsserted(
+            () -> {
+              JsonNode findings =
+                  runRaceproof(
+                      "findings", "--state=all", "--json", "--api=http://127.0.0.1:" + basePort);
+              assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
+              assertThat(listScenarios(findings, "confirmed"))
+                  .as("%s", findings)
+                  .hasSameElementsAs(KafkaScenarios.BUGS);
+              assertThat(listScenarios(findings, "refuted"))
+                  .as("%s", findings)
+                  .containsAll(KafkaScenarios.TWINS);
+            });
     assertThat(directory.resolve("service.log")).content().doesNotContain("raceproof-agent:");
   }
 
   @AfterEach
   void stopProcesses() throws IOException {
     processes.forEach(Commands::killProcess);
-    Commands.awaitExit(startProcess("stop", Commands.getRaceproofScript(), "cluster", "stop", "--data-dir", directory.resolve("cluster")));
+    Commands.awaitExit(
+        startProcess(
+            "stop",
+            Commands.getRaceproofScript(),
+            "cluster",
+            "stop",
+            "--data-dir",
+            directory.resolve("cluster")));
   }
 
   private void startBroker() throws IOException {
-    Path properties = Files.writeString(directory.resolve("kafka.properties"), """
+    Path properties =
+        Files.writeString(
+            directory.resolve("kafka.properties"),
+            """
         node.id=1
         process.roles=broker,controller
         log.dirs=%1$s/kafka
@@ -82,21 +110,50 @@ class KafkaReplayIT {
         transaction.state.log.min.isr=1
         group.initial.rebalance.delay.ms=0
         log.cleaner.dedupe.buffer.size=2097152
-        """.formatted(directory, kafkaPort, kafkaPort + 1));
-    Commands.awaitExit(startProcess("kafka", JAVA, "-cp", CLASS_PATH, "kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config", properties));
+        """
+                .formatted(directory, kafkaPort, kafkaPort + 1));
+    Commands.awaitExit(
+        startProcess(
+            "kafka",
+            JAVA,
+            "-cp",
+            CLASS_PATH,
+            "kafka.tools.StorageTool",
+            "format",
+            "--cluster-id=" + Uuid.randomUuid(),
+            "--config",
+            properties));
     startProcess("kafka", JAVA, "-cp", CLASS_PATH, "kafka.Kafka", properties);
   }
 
   private void startService() throws IOException {
-    String classPath = System.getProperty("kafka.clients.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
-    List<Object> arguments = List.of("-cp", classPath, KafkaScenarios.class.getName(), kafkaPort, redisPort, servicePort);
+    String classPath =
+        System.getProperty("kafka.clients.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
+    List<Object> arguments =
+        List.of(
+            "-cp", classPath, KafkaScenarios.class.getName(), kafkaPort, redisPort, servicePort);
     Path configuration = directory.resolve("raceproof.json");
-    Map<String, Object> entry = Map.of("command", Commands.buildProcess(JAVA, arguments).command(), "port", servicePort);
+    Map<String, Object> entry =
+        Map.of("command", Commands.buildProcess(JAVA, arguments).command(), "port", servicePort);
     Json.MAPPER.writeValue(configuration.toFile(), Map.of("services", Map.of("scenarios", entry)));
-    JsonNode cluster = runRaceproof("cluster", "start", "--json", "--config", configuration, "--data-dir", directory.resolve("cluster"), "--base-port", basePort, "--sandbox-slots=2");
+    JsonNode cluster =
+        runRaceproof(
+            "cluster",
+            "start",
+            "--json",
+            "--config",
+            configuration,
+            "--data-dir",
+            directory.resolve("cluster"),
+            "--base-port",
+            basePort,
+            "--sandbox-slots=2");
     waitForPort(kafkaPort);
-    startProcess("service", JAVA,
-        "-javaagent:" + Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar"),
+    startProcess(
+        "service",
+        JAVA,
+        "-javaagent:"
+            + Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar"),
         "-Draceproof.service=scenarios",
         "-Draceproof.collectors=" + cluster.required("collectors").get(0).asText(),
         arguments);
@@ -108,29 +165,44 @@ class KafkaReplayIT {
     for (int id = 1000; id < 1025; id++) {
       for (String topic : KafkaScenarios.TOPICS) {
         URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + topic + "/" + id);
-        HttpRequest request = HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build();
-        assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(204);
+        HttpRequest request =
+            HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build();
+        assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(204);
       }
       // Spreads the witnesses over several windows.
       Thread.sleep(200);
     }
   }
 
-private static List<String> listScenarios(JsonNode findings, String state) {
-return findings.valueStream().filter(finding -> finding.required("state").asText().equals(state)).map(finding -> finding.required("resources").path(0).asText().split(":", 2)[0]).distinct().toList();
-}
+  private static List<String> listScenarios(JsonNode findings, String state) {
+    return findings
+        .valueStream()
+        .filter(finding -> finding.required("state").asText().equals(state))
+        .map(finding -> finding.required("resources").path(0).asText().split(":", 2)[0])
+        .distinct()
+        .toList();
+  }
 
   private static void waitForPort(int port) {
-    await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
   }
 
   private JsonNode runRaceproof(Object... arguments) throws IOException {
-    Process process = Commands.buildProcess(Commands.getRaceproofScript(), List.of(arguments)).redirectErrorStream(false).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process =
+        Commands.buildProcess(Commands.getRaceproofScript(), List.of(arguments))
+            .redirectErrorStream(false)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
     return Json.MAPPER.readTree(process.getInputStream());
   }
 
   private Process startProcess(String name, Object... words) throws IOException {
-    Process process = Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log"));
+    Process process =
+        Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log"));
     processes.add(process);
     return process;
   }

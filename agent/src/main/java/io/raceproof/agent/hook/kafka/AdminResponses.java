@@ -1,10 +1,8 @@
 package io.raceproof.agent.hook.kafka;
 
 import java.util.Collection;
-import io.raceproof.agent.context.AgentRuntime;
 import java.util.List;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -18,11 +16,14 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Answers admin requests for {@link SandboxCluster}. It uses library internals, which record mode never links. */
+/**
+ * Answers admin requests for {@link SandboxCluster}. It uses library internals, which record mode
+ * never links.
+ */
 final class AdminResponses {
-private static final Node BROKER = SandboxCluster.BROKER;
+  private static final Node BROKER = SandboxCluster.BROKER;
 
-private AdminResponses() {}
+  private AdminResponses() {}
 
   /** Returns the response to an admin client's {@code request}, or null if it is unsupported. */
   static @Nullable AbstractResponse answerRequest(AbstractRequest request) {
@@ -37,9 +38,9 @@ private AdminResponses() {}
           .topics()
           .forEach(
               topic ->
-                  addElement(data.topics(), 
-                          new CreateTopicsResponseData.CreatableTopicResult()
-                              .setName(topic.name())));
+                  addElement(
+                      data.topics(),
+                      new CreateTopicsResponseData.CreatableTopicResult().setName(topic.name())));
       return new CreateTopicsResponse(data);
     } else if (request instanceof CreatePartitionsRequest creation) {
       CreatePartitionsResponseData data = new CreatePartitionsResponseData();
@@ -60,27 +61,31 @@ private AdminResponses() {}
   private static MetadataResponseData describeTopics(List<String> topics) {
     MetadataResponseData data =
         new MetadataResponseData().setClusterId("raceproof-sandbox").setControllerId(BROKER.id());
-    addElement(data.brokers(), 
-            new MetadataResponseData.MetadataResponseBroker()
-                .setNodeId(BROKER.id())
-                .setHost(BROKER.host())
-                .setPort(BROKER.port()));
+    addElement(
+        data.brokers(),
+        new MetadataResponseData.MetadataResponseBroker()
+            .setNodeId(BROKER.id())
+            .setHost(BROKER.host())
+            .setPort(BROKER.port()));
     MetadataResponseData.MetadataResponsePartition partition =
         new MetadataResponseData.MetadataResponsePartition()
             .setLeaderId(BROKER.id())
             .setReplicaNodes(List.of(BROKER.id()))
             .setIsrNodes(List.of(BROKER.id()));
     for (String topic : topics) {
-      addElement(data.topics(), 
-              new MetadataResponseData.MetadataResponseTopic()
-                  .setName(topic)
-                  .setPartitions(List.of(partition)));
+      addElement(
+          data.topics(),
+          new MetadataResponseData.MetadataResponseTopic()
+              .setName(topic)
+              .setPartitions(List.of(partition)));
     }
     return data;
   }
 
-/** Calls the JDK's signature, because the collections' own parameter type moves between versions. */
-private static <T> void addElement(Collection<T> collection, T element) {
-collection.add(element);
-}
+  /**
+   * Calls the JDK's signature, because the collections' own parameter type moves between versions.
+   */
+  private static <T> void addElement(Collection<T> collection, T element) {
+    collection.add(element);
+  }
 }

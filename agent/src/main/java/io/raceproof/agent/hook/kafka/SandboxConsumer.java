@@ -42,6 +42,7 @@ final class SandboxConsumer {
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
   private List<String> topics = List.of();
   private String topicRegex = "";
+  private boolean joined;
   private @Nullable ConsumerRebalanceListener listener;
 
   private SandboxConsumer(RecordDeserializer deserializer) {
@@ -62,6 +63,7 @@ final class SandboxConsumer {
    * expression.
    */
   void subscribeTo(Object subscription) {
+    joined = false;
     if (subscription instanceof Collection<?> names) {
       topics = names.stream().map(Object::toString).toList();
       topicRegex = toRegex(topics.stream());
@@ -79,6 +81,7 @@ final class SandboxConsumer {
     topics = List.of();
     topicRegex = toRegex(partitions.stream().map(TopicPartition::topic));
     listener = null;
+    joined = false;
     positions.clear();
     addPartitions(partitions.stream());
   }
@@ -104,11 +107,13 @@ final class SandboxConsumer {
   }
 
   /**
-   * Waits at the poll gate, except for the poll that assigns partitions, for which start-up code
+   * Waits at the poll gate, except for the first poll of a subscription, for which start-up code
    * may wait.
    */
   ConsumerRecords<?, ?> pollRecords(ConsumerState state) {
-    if (addPartitions(topics.stream().map(topic -> new TopicPartition(topic, 0)))) {
+    if (!joined) {
+      joined = true;
+      addPartitions(topics.stream().map(topic -> new TopicPartition(topic, 0)));
       return ConsumerRecords.empty();
     }
     String pausedRegex = toRegex(pausedPartitions.stream().map(TopicPartition::topic));
@@ -141,8 +146,7 @@ final class SandboxConsumer {
     }
   }
 
-  /** Returns whether any of {@code partitions} was not assigned yet. */
-  private boolean addPartitions(Stream<TopicPartition> partitions) {
+  private void addPartitions(Stream<TopicPartition> partitions) {
     List<TopicPartition> added =
         partitions.distinct().filter(partition -> !positions.containsKey(partition)).toList();
     added.forEach(partition -> positions.put(partition, 0L));
@@ -153,7 +157,6 @@ final class SandboxConsumer {
         listener.onPartitionsAssigned(added);
       }
     }
-    return !added.isEmpty();
   }
 
   private static String toRegex(Stream<String> topics) {
