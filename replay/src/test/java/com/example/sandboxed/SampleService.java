@@ -85,6 +85,7 @@ public final class SampleService {
       case "/authorized" ->
           Boolean.toString(
               "Bearer sandbox".equals(exchange.getRequestHeaders().getFirst("Authorization")));
+      case "/jwt" -> JwtLibraries.verifyRedactedTokens();
       case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
       case "/call" -> callDependency("echo").join();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();

@@ -20,6 +20,7 @@ public final class Redactor {
 
   private final @Nullable Tokenizer tokenizer;
   private final FieldValues fields;
+  private final FieldValues claims;
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
     tokenizer = key == null ? null : new Tokenizer(key);
@@ -36,6 +37,8 @@ public final class Redactor {
             "cvv",
             "cvc"));
     fields = new FieldValues(names);
+    names.addAll(List.of("token", "secret", "credentials"));
+    claims = new FieldValues(names);
   }
 
   /** Uses the cluster's key or, without {@code credentialsDirectory}, this user's local key. */
@@ -56,6 +59,15 @@ public final class Redactor {
     if (tokenizer == null) {
       return value;
     }
+    return redactFieldsAndCards(redactJwts(value, tokenizer), fields, tokenizer);
+  }
+
+  private byte[] redactJwts(byte[] value, Tokenizer tokenizer) {
+    return JsonWebTokens.redact(value, json -> redactFieldsAndCards(json, claims, tokenizer));
+  }
+
+  private static byte[] redactFieldsAndCards(
+      byte[] value, FieldValues fields, Tokenizer tokenizer) {
     byte[] withoutCards = CardNumbers.redact(value, tokenizer);
     byte[] result = fields.redact(value, tokenizer);
     return result == value ? withoutCards : restoreCardTokens(value, withoutCards, result);
@@ -81,7 +93,7 @@ public final class Redactor {
     if (tokenizer == null || !fields.containsName(name)) {
       return redactValue(value);
     }
-    byte[] result = value.clone();
+    byte[] result = redactJwts(value, tokenizer).clone();
     tokenizer.replaceText(result, 0, result.length);
     return restoreCardTokens(value, CardNumbers.redact(value, tokenizer), result);
   }
@@ -89,7 +101,9 @@ public final class Redactor {
   /** Returns the value to record for the header {@code name}, which must be in lower case. */
   public String redactHeader(String name, String value) {
     if (tokenizer != null && (CredentialHeaders.isCredential(name) || fields.containsName(name))) {
-      return CredentialHeaders.redact(name, value, tokenizer);
+      byte[] text = redactJwts(value.getBytes(StandardCharsets.ISO_8859_1), tokenizer);
+      return CredentialHeaders.redact(
+          name, new String(text, StandardCharsets.ISO_8859_1), tokenizer);
     }
     return redactText(value);
   }
@@ -103,7 +117,7 @@ public final class Redactor {
       }
       digitCount += CardNumbers.isDigit(character) ? 1 : 0;
     }
-    return digitCount >= CardNumbers.MIN_DIGIT_COUNT;
+    return digitCount >= CardNumbers.MIN_DIGIT_COUNT || JsonWebTokens.mayContainToken(text);
   }
 
   /** A card number gets the same token inside a redacted field as anywhere else. */

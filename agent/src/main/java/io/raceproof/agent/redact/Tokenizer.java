@@ -21,9 +21,13 @@ final class Tokenizer {
 
   /**
    * Replaces the letters, digits and non-ASCII bytes of {@code text[start, end)} in place. It keeps
-   * punctuation and the syntax of backslash and percent escapes.
+   * punctuation and the syntax of backslash and percent escapes, and a JWT that is already
+   * redacted.
    */
   void replaceText(byte[] text, int start, int end) {
+    if (JsonWebTokens.isRedactedToken(text, start, end)) {
+      return;
+    }
     byte[] stream = deriveBytes(Arrays.copyOfRange(text, start, end), end - start);
     for (int index = start; index < end; index++) {
       int random = stream[index - start] & 0xff;

@@ -26,11 +26,14 @@ public final class ReplayBackend implements Backend {
       Hook.forBootstrap(
           "replay",
           ReplayBackend.class.getPackageName(),
+          "com.nimbusds.jwt.proc.Default",
           "io.netty.resolver.Default",
           "java.net.InetAddress",
+          "java.security.Signature",
           "java.util.concurrent.",
           "java.util.TaskQueue",
           "java.util.TimerTask",
+          "javax.crypto.Mac",
           "jdk.internal.net.http.",
           "sun.nio.ch.N",
           "sun.security.ssl.");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RedactorTest {
   private static final String CARD_NUMBER = "4111111111111111";
+
+  private static final String SIGNATURE = "s".repeat(43);
 
   private final Redactor redactor =
       new Redactor("key".getBytes(UTF_8), List.of("ssn", "home_address"));
@@ -120,6 +123,53 @@ class RedactorTest {
   }
 
   @Test
+  void aJwtKeepsItsClaimsAndLosesItsSignatureWhereverItOccurs() {
+    String jwt = createJwt("{\"sub\":\"7\"}", SIGNATURE);
+    String token = redactor.redactText(jwt);
+
+    assertThat(token)
+        .startsWith(jwt.replace(SIGNATURE, "redacted"))
+        .hasSameSizeAs(jwt)
+        .doesNotContain("sss");
+    assertThat(redactor.redactHeader("authorization", "Bearer " + jwt))
+        .isEqualTo("Bearer " + token);
+    assertThat(redactor.redactHeader("cookie", "a=" + jwt + "; b=secret"))
+        .contains(token)
+        .doesNotContain("secret");
+    assertThat(redactor.redactText("{\"accessToken\":\"" + jwt + "\"}")).contains(token);
+    assertThat(redactor.redactText("revoked:" + jwt)).isEqualTo("revoked:" + token);
+    assertThat(redactor.redactField("refresh_token", jwt.getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo(token);
+  }
+
+  @Test
+  void redactsSecretsInJwtClaims() {
+    String claims = "{\"sub\":\"7\",\"ssn\":\"123456789\",\"token\":\"hunter2\"}";
+    String token = redactor.redactText(createJwt(claims, SIGNATURE));
+
+    assertThat(Base64.getUrlDecoder().decode(token.split("\\.", -1)[1]))
+        .asString(UTF_8)
+        .contains("\"sub\":\"7\"")
+        .doesNotContain("123456789", "hunter2");
+  }
+
+  @Test
+  void anUnsignedJwtLosesItsClaims() {
+    String jwt = createJwt("{\"sub\":\"7\"}", "");
+
+    assertThat(redactor.redactHeader("authorization", "Bearer " + jwt))
+        .doesNotContain(jwt.substring(jwt.indexOf('.')));
+  }
+
+  private static String createJwt(String claims, String signature) {
+    return "eyJhbGciOiJIUzI1NiJ9."
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(claims.getBytes(UTF_8))
+        + "."
+        + signature;
+  }
+
+  @Test
   void keepsIdempotencyKeys() {
     assertThat(redactor.redactHeader("idempotency-token", "order-7")).isEqualTo("order-7");
   }
@@ -137,6 +187,8 @@ class RedactorTest {
     return Arbitraries.of(
             "\"ssn\":",
             "ssn=",
+            "eyJh.eyJ",
+            "." + SIGNATURE,
             "\"",
             "\\",
             "\\u",

@@ -174,6 +174,15 @@ class LocalTestbedIT {
   }
 
   @Test
+  void jwtLibrariesAcceptRedactedTokensAtTheRecordedTime() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+
+    fixture.injectRequest(FIRST, 1, "/jwt");
+
+    assertThat(fixture.takeResponses()).containsExactly("7777777");
+  }
+
+  @Test
   void wrappedServiceCallsAnotherAtStartupAndRestartsFresh() throws IOException {
     Origin wrapped = new Origin(3, "wrapped", "wrapped-1", "");
     TestbedFixture fixture = TestbedFixture.startRun(wrapped);

@@ -143,11 +143,7 @@ final class TestbedFixture {
   private static Map<String, ServiceEntry> createCatalog(String directory) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
-        List.of(
-            java,
-            "-cp",
-            ROOT.resolve("replay/target/test-classes").toString(),
-            SampleService.class.getName());
+        List.of(java, "-cp", System.getProperty("java.class.path"), SampleService.class.getName());
     List<String> wrapper =
         new ArrayList<>(
             List.of("sh", "-c", "\"$@\"; echo ended", "wrapper", java, "-javaagent:" + AGENT_JAR));
