@@ -226,14 +226,12 @@ public final class IngestCommand implements Callable<Integer> {
         target, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds));
   }
 
-  /** Both systems get the same heap and the garbage collector that uses the least CPU. */
+  /** Both systems get the same heap and the JVM's default garbage collector. */
   private JavaProcesses createProcesses() throws IOException {
     List<String> options =
         new ArrayList<>(
-            List.of(
-                "-XX:MaxRAMPercentage=" + 60.0 / serverCount,
-                "-XX:+UseSerialGC",
-                "-XX:+ExitOnOutOfMemoryError"));
+            List.of("-XX:MaxRAMPercentage=" + 60.0 / serverCount, "-XX:+ExitOnOutOfMemoryError"));
+
     options.addAll(jvmOptions);
     return new JavaProcesses(dataDirectory, options);
   }

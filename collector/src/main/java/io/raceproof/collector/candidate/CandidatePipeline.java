@@ -73,7 +73,13 @@ public final class CandidatePipeline {
 
   /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
   public long getEarliestPinnedMicros() {
-    return getEarliestMicros(WitnessQueue::isPinned);
+    long now = getNowMicros();
+    long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
+    // A deferred witness needs only its own traces, not a horizon of related ones.
+    return Math.min(
+            getEarliestMicros(WitnessQueue::isPinned) - horizonMicros,
+            getEarliestMicros(queue -> queue.isRecentlyOffered(now)))
+        + horizonMicros;
   }
 
   /** Forgets the witnesses before {@code micros}, except the pinned ones. */

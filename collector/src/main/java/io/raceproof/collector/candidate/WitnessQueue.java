@@ -57,6 +57,11 @@ final class WitnessQueue {
     return firstOfferMicros == Long.MAX_VALUE;
   }
 
+  /** Whether the first offer is recent or still to come. */
+  boolean isRecentlyOffered(long monotonicMicros) {
+    return monotonicMicros - firstOfferMicros <= MIN_OFFER_MICROS;
+  }
+
   boolean isEmpty() {
     return witnesses.isEmpty();
   }
@@ -120,7 +125,7 @@ final class WitnessQueue {
   }
 
   void removeWitnessesBefore(long micros, long monotonicMicros) {
-    if (monotonicMicros - firstOfferMicros > MIN_OFFER_MICROS) {
+    if (!isRecentlyOffered(monotonicMicros)) {
       witnesses.removeIf(witness -> witness.startMicros() < micros);
     }
   }

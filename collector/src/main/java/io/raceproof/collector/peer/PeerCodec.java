@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * The bytes of a {@link PeerMessage}: a type code, then binary fields for the messages that carry
- * batches, accesses or events, and JSON for the others.
+ * The bytes of a {@link PeerMessage}: a type code, then binary fields for the large or frequent
+ * messages, and JSON for the others.
  */
 public final class PeerCodec {
   private static final int FIRST_TYPE_CODE = 33;
@@ -63,6 +63,13 @@ public final class PeerCodec {
     } else if (message instanceof PeerMessage.LookupReply reply) {
       writeLookupReply(writer, reply);
       return Bytes.EMPTY;
+    } else if (message instanceof PeerMessage.CoverageReply reply) {
+      writer.writeVarLong(reply.epoch());
+      WindowViewCodec.writeView(writer, reply.view());
+      return Bytes.EMPTY;
+    } else if (message instanceof PeerMessage.Progress progress) {
+      writeProgress(writer, progress);
+      return Bytes.EMPTY;
     } else {
       rest = Bytes.wrap(Json.encodeValue(message));
     }
@@ -91,6 +98,12 @@ public final class PeerCodec {
                       reader.readLong(),
                       Set.copyOf(reader.readList(reader::readLong))));
       return new PeerMessage.ShuffleRequest(epoch, roundId, reader.readBytes(), receipts);
+    }
+    if (type == PeerMessage.CoverageReply.class) {
+      return new PeerMessage.CoverageReply(reader.readVarLong(), WindowViewCodec.readView(reader));
+    }
+    if (type == PeerMessage.Progress.class) {
+      return readProgress(reader);
     }
     return type == PeerMessage.LookupReply.class
         ? readLookupReply(reader)
@@ -136,5 +149,29 @@ public final class PeerCodec {
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readBoolean())));
+  }
+
+  private static void writeProgress(ByteWriter writer, PeerMessage.Progress progress) {
+    writer.writeVarLong(progress.epoch());
+    writer.writeLong(progress.processedMicros());
+    writer.writeLong(progress.sealedMicros());
+    writer.writeLong(progress.neededMicros());
+    writer.writeBoolean(progress.repairing());
+    PeerMessage.Load load = progress.load();
+    writer.writeVarLong(load.connectionCount());
+    writer.writeVarLong(load.writeDelayMicros());
+    writer.writeBoolean(load.overloaded());
+    writer.writeVarLong(load.samplingUntilMicros());
+  }
+
+  private static PeerMessage.Progress readProgress(ByteReader reader) {
+    return new PeerMessage.Progress(
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readBoolean(),
+        new PeerMessage.Load(
+            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()));
   }
 }

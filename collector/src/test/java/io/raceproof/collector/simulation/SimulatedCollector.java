@@ -1,5 +1,7 @@
 package io.raceproof.collector.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.analysis.window.Coverage;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.node.CollectorNode;
@@ -176,6 +178,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
     ByteWriter writer = new ByteWriter(256);
     Bytes rest = PeerCodec.writeMessage(writer, message);
     writer.writeRaw(rest.unwrap(), 0, rest.length());
-    return PeerCodec.readMessage(new ByteReader(writer.toBytes()));
+    assertThat(PeerCodec.readMessage(new ByteReader(writer.toBytes()))).isEqualTo(message);
+    return message;
   }
 }

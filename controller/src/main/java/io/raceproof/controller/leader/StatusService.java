@@ -65,10 +65,7 @@ final class StatusService implements StatusSource {
               emitters.stream()
                   .map(EmitterStatus::events)
                   .reduce(state.getRoster().getPurgedEvents(), EventCounts::plus)
-                  .plusPending(
-                      collectors.stream()
-                          .mapToLong(collector -> collector.ingestion().pendingEvents())
-                          .sum());
+                  .plusPending(sources.coverage().countPendingEvents(state));
           List<NodeStatus> nodes =
               state.getMembership().listNodes().stream()
                   .map(member -> describeNode(state, member))

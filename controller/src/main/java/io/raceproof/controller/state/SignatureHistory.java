@@ -98,7 +98,8 @@ public final class SignatureHistory {
     return getClassHistory(witness).replayCount() == 0
         && (incomplete == null
             || witness.anomaly().compareTo(incomplete.witness().anomaly()) < 0
-            || now.isAfter(incomplete.at().plus(INCOMPLETE_REFRESH_INTERVAL)));
+            || (witness.endMicros() > incomplete.witness().endMicros()
+                && now.isAfter(incomplete.at().plus(INCOMPLETE_REFRESH_INTERVAL))));
   }
 
   /** Returns the finding of a signature without a report. {@code jobs} are its queued jobs. */
@@ -147,7 +148,10 @@ public final class SignatureHistory {
   }
 
   void markIncomplete(StateCommand.MarkIncomplete mark) {
-    incomplete = mark;
+    // A candidate whose traces are gone says less than the one that is stored.
+    if (incomplete == null || !mark.conflict().resources().isEmpty()) {
+      incomplete = mark;
+    }
   }
 
   /** A complete witness of the same class replaces the incomplete one. */
