@@ -48,3 +48,7 @@ replays were still waiting.
 | Peek, then remove | The element behind the head was unknown | `LINDEX` takes a pre-image |
 | A shared staging key | No stale read: the read is too fresh | A new rule for a value read back |
 | Read-modify-write of a time to live; a count by `KEYS` | Neither is a resource | Not fixed; documented |
+
+Rerunning round 2 showed that the rule for expiring records was too wide: it hid a one-use code that opens two sessions. A spare record
+is now bookkeeping only if no run refuses to issue it. A rerun of round 3 also marked a decimal counter `incomplete`, because the value
+before `INCRBYFLOAT` is computed with rounding and so looked like an unrecorded write.

@@ -1,6 +1,7 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
@@ -114,7 +115,12 @@ final class WriteHistory {
   private static boolean hasChanged(AccessRecord previous, AccessRecord next) {
     ValueSummary from = previous.after();
     ValueSummary to = next.before();
-    return previous.position().endMicros() < next.position().startMicros()
+    // The value before an increment is computed: a fraction is rounded, and 0 may be an absent key.
+    boolean approximate =
+        next.type() == AccessType.INCREMENT
+            && (to.kind() != ValueSummary.Kind.NUMBER || to.number() == 0);
+    return !approximate
+        && previous.position().endMicros() < next.position().startMicros()
         && previous.fieldHash() == next.fieldHash()
         && !previous.indeterminate()
         && from.kind() != ValueSummary.Kind.UNKNOWN

@@ -36,12 +36,14 @@ final class KeyRoles {
   private final Map<Resource, Boolean> businessByKey = new HashMap<>();
   private final Map<Resource, List<RunAccess>> accessesByKey = new HashMap<>();
   private final Experiment experiment;
+  private final List<MaskedRun> runs;
   private final Declarations declarations;
   private final Inputs inputs;
 
   /** {@code runs} starts with the suspect run. */
   KeyRoles(Experiment experiment, List<MaskedRun> runs, Declarations declarations, Inputs inputs) {
     this.experiment = experiment;
+    this.runs = runs;
     this.declarations = declarations;
     this.inputs = inputs;
     for (MaskedRun run : runs) {
@@ -186,18 +188,27 @@ final class KeyRoles {
    * Whether the write creates a record under a generated name that no response or other key refers
    * to.
    */
-  private static boolean isAnonymousRecord(RunAccess write) {
+  private boolean isAnonymousRecord(RunAccess write) {
     ValueMask mask = write.run.mask();
     if (!ValueMask.containsPlaceholder(mask.maskText(write.access.getName()))) {
       return false;
     }
-    // A spare session or token expires, unlike a spare order.
-    if (write.run.finalState().entries().stream()
-        .anyMatch(
-            entry ->
-                entry.expiring()
-                    && entry.key().equals(write.access.getResource().withoutField())
-                    && !mask.maskText(entry.key().key()).equals(entry.key().key()))) {
+    // A spare token expires, unlike a spare order. It matters only if some order refuses to issue
+    // it.
+    boolean neverRefused =
+        runs.stream()
+                .map(run -> run.classifyResponses(write.access.getActor()))
+                .filter(classes -> !classes.isEmpty())
+                .distinct()
+                .count()
+            <= 1;
+    if (neverRefused
+        && write.run.finalState().entries().stream()
+            .anyMatch(
+                entry ->
+                    entry.expiring()
+                        && entry.key().equals(write.access.getResource().withoutField())
+                        && !mask.maskText(entry.key().key()).equals(entry.key().key()))) {
       return true;
     }
     int actor = write.access.getActor();

@@ -209,6 +209,21 @@ final class CheckScenarios {
                   }
                   return "token " + token;
                 }),
+        createBug("one-use code opens two sessions", Harm.STALE_CHECK)
+            .withValue("sequence", 700)
+            .withValue("code:u1", "valid")
+            .withRequests(
+                "/login?user=",
+                List.of("u1", "u1"),
+                (client, user) -> {
+                  if (client.get("code:u1") == null) {
+                    return "used";
+                  }
+                  client.delete("code:u1");
+                  long session = client.increment("sequence", 1);
+                  client.set("expiring:" + session, user);
+                  return "session " + session;
+                }),
         createBug("pay and cancel", Harm.STALE_CHECK)
             .withValue("order:o71#status", "pending")
             .withRequest("/pay?order=o71", client -> changeStatus(client, "paid", unused -> {}))

@@ -1,0 +1,31 @@
+package io.raceproof.analysis.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.ValueSummary;
+import org.junit.jupiter.api.Test;
+
+class WriteHistoryTest {
+  @Test
+  void roundingBeforeDecimalIncrementIsNoUnrecordedWrite() {
+    AccessHistory history = new AccessHistory(64 << 20);
+    AccessHistory.Request first = history.startRequest(1, 0);
+    AccessHistory.Request second = history.startRequest(1, 0);
+    first.addAccess(1, AccessType.READ, 10, summarize("2.8"), summarize("2.8"));
+    second.addAccess(1, AccessType.READ, 20, summarize("2.8"), summarize("2.8"));
+    first.addAccess(
+        2, AccessType.INCREMENT, 30, summarize("2.80000000000000001"), summarize("5.6"));
+    second.addAccess(
+        2, AccessType.INCREMENT, 40, summarize("5.60000000000000001"), summarize("8.4"));
+
+    assertThat(history.runShard(20_000))
+        .isNotEmpty()
+        .allSatisfy(witness -> assertThat(witness.missingEvidence()).isEmpty());
+  }
+
+  private static ValueSummary summarize(String value) {
+    return ValueSummary.of(Bytes.ofUtf8(value));
+  }
+}
