@@ -42,6 +42,10 @@ final class GeneratedEmitter {
   private final Set<Long> inFlight = new HashSet<>();
   private @Nullable Channel channel;
   private int failureCount;
+
+  /** Shrinks on a refusal and grows on an acknowledgement, as a real emitter's window does. */
+  private int windowSize = MAX_IN_FLIGHT_COUNT;
+
   private long acknowledgedEventCount;
 
   GeneratedEmitter(LoadRun run, EventLoop loop, int index, BatchCycle cycle) {
@@ -116,7 +120,7 @@ final class GeneratedEmitter {
   }
 
   private void sendBatches() {
-    while (channel != null && !unsent.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
+    while (channel != null && !unsent.isEmpty() && inFlight.size() < windowSize) {
       long sequence = unsent.pollFirst();
       inFlight.add(sequence);
       Bytes batch =
@@ -154,10 +158,12 @@ final class GeneratedEmitter {
         return;
       }
       if (reply.kind() == BatchTarget.Reply.Kind.REFUSED) {
+        windowSize = 1;
         run.refusedBatchCount.increment();
         unsent.add(reply.sequence());
         return;
       }
+      windowSize = Math.min(MAX_IN_FLIGHT_COUNT, windowSize + 1);
       acknowledgedEventCount += cycle.getEventCount(reply.sequence());
       run.acknowledgedEventCount.add(cycle.getEventCount(reply.sequence()));
       run.latencyMicros.recordValue(Math.max(0, measureAgeMicros(reply.sequence())));

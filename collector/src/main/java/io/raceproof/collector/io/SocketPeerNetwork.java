@@ -48,8 +48,8 @@ public final class SocketPeerNetwork implements PeerNetwork {
    */
   private static final long SILENCE_MICROS = 5_000_000;
 
-  /** Copies wait this long for others to share their system call. */
-  private static final long COPY_FLUSH_MICROS = 50_000;
+  /** The longest time that a message waits for others to share its packet. */
+  private static final long FLUSH_DELAY_MICROS = 50_000;
 
   private final CollectorOptions options;
   private final EventLoopScheduler scheduler;
@@ -89,6 +89,17 @@ public final class SocketPeerNetwork implements PeerNetwork {
     if (link != null) {
       link.contacted = true;
     }
+  }
+
+  /** The progress message that ends each tick flushes these, so a peer gets one write per tick. */
+  private static boolean canDeferFlush(PeerMessage message) {
+    return message instanceof PeerMessage.CopyRequest
+        || message instanceof PeerMessage.ShuffleRequest
+        || message instanceof PeerMessage.ShuffleReply
+        || message instanceof PeerMessage.CoverageRequest
+        || message instanceof PeerMessage.CoverageReply
+        || message instanceof PeerMessage.LookupRequest
+        || message instanceof PeerMessage.LookupReply;
   }
 
   private Link openLink(Member receiver) {
@@ -157,12 +168,12 @@ public final class SocketPeerNetwork implements PeerNetwork {
       }
       head.clear();
       writeFrame(connected, PeerCodec.writeMessage(head, message));
-      if (!(message instanceof PeerMessage.CopyRequest)) {
+      if (!canDeferFlush(message)) {
         connected.flush();
       } else if (!flushScheduled) {
         flushScheduled = true;
         scheduler.scheduleTask(
-            COPY_FLUSH_MICROS,
+            FLUSH_DELAY_MICROS,
             () -> {
               flushScheduled = false;
               connected.flush();
