@@ -37,6 +37,9 @@ final class LoadOptions {
       description = "Accesses per second to each hot row. Default: 500.")
   double hotRate = 500;
 
+  @Option(names = "--hot-lines", paramLabel = "N", description = "Send the hot rows N times fewer requests. The first keeps its rate with N pipelined accesses per sale. Default: 1.")
+  int hotLineCount = 1;
+
   @Option(
       names = "--races-from",
       paramLabel = "S",
@@ -57,6 +60,7 @@ final class LoadOptions {
     Ranges.requireInRange("--trial-rate", trialRate, 0, 10_000);
     Ranges.requireInRange("--checkout-rate", checkoutRate, 0, 1_000_000);
     Ranges.requireInRange("--hot-rate", hotRate, 10, 1_000_000);
+    Ranges.requireInRange("--hot-lines", hotLineCount, 1, (int) (hotRate / 10));
     Duration jobLatency =
         Duration.ofSeconds(
             Math.max(2, Math.min(MAX_JOB_SECONDS, (seconds - racesFromSeconds) / 2)));
@@ -67,7 +71,7 @@ final class LoadOptions {
             Duration.ofSeconds(seconds),
             trialRate,
             checkoutRate,
-            hotRate,
+            hotRate, hotLineCount,
             Duration.ofSeconds(racesFromSeconds),
             jobLatency),
         isFixedBuild);

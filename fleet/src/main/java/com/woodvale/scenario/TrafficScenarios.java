@@ -82,22 +82,22 @@ final class TrafficScenarios {
 
   private static void returnOnceDuringSales(Trial trial) {
     LoadProfile profile = trial.context().profile();
-    double rate = profile.hotRate();
+    double rate = profile.getHotRequestRate();
     long saleCount = countRequests(rate, profile.duration());
     Document unit = trial.buildRequest().with("quantity", 1);
     trial.call(BACK, "stock", unit.with("quantity", HOT_STOCK));
     CompletableFuture<Void> sales =
         CompletableFuture.runAsync(
-            () -> sendSales(trial, unit, rate, saleCount), trial.context().executor());
+            () -> sendSales(trial, unit.with("lines", profile.hotLineCount()), rate, saleCount), trial.context().executor());
     Threads.sleepMillis(getHotRaceTime(profile).toMillis());
     trial.call(FRONT, "return", unit.with("attachment_kb", 250));
     sales.join();
-    trial.expectEqual("stock", trial.readLong("stock"), HOT_STOCK - saleCount + 1);
+    trial.expectEqual("stock", trial.readLong("stock"), HOT_STOCK - saleCount * profile.hotLineCount() + 1);
   }
 
   private static void sellOutOnce(Trial trial) {
     LoadProfile profile = trial.context().profile();
-    double rate = profile.hotRate() / 2; // A sale reads and then decrements.
+    double rate = profile.getHotRequestRate() / 2; // A sale reads and then decrements.
     long harmlessSaleCount = countRequests(rate, getHotRaceTime(profile));
     Document unit = trial.buildRequest().with("quantity", 1);
     trial.call(BACK, "stock", unit.with("quantity", harmlessSaleCount + 1));

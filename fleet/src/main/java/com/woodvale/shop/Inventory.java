@@ -1,5 +1,6 @@
 package com.woodvale.shop;
 
+import java.util.Collections;
 import static com.woodvale.platform.Role.BACK;
 
 import com.woodvale.platform.Shop;
@@ -44,7 +45,14 @@ public final class Inventory {
   }
 
   public static Document recordSale(Shop shop, Document request) {
-    shop.redis().decrementBy(shop.getKey("stock", request), request.getLong("quantity"));
+    Key stock = shop.getKey("stock", request);
+    long quantity = request.getLong("quantity");
+    int lineCount = (int) request.getLong("lines");
+    if (lineCount > 1) {
+      shop.redis().executePipeline(stock, Collections.nCopies(lineCount, RedisCommand.of("DECRBY", stock, quantity)));
+    } else {
+      shop.redis().decrementBy(stock, quantity);
+    }
     return RESERVED;
   }
 

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param warmServices the services that have a running process
  * @param buildPaths the files and directories from which the host has started services
+ * @param storeCount the number of running private store servers
  */
 public record HostReply(
     @Nullable Verdict verdict,
     @Nullable ServiceCheck check,
     Set<String> warmServices,
-    Set<String> buildPaths) {}
+    Set<String> buildPaths, int storeCount) {}

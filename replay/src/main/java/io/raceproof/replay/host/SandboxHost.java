@@ -44,6 +44,7 @@ public final class SandboxHost {
         new StoreSet(
             new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
     testbed = new LocalTestbed(settings, stores);
+    stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -104,7 +105,6 @@ public final class SandboxHost {
     Candidate candidate = recorded;
     for (int relocationCount = 0; relocationCount <= MAX_RELOCATION_COUNT; relocationCount++) {
       try {
-        stores.startStores(candidate.traces()).forEach(testbed.getRouter()::addRoute);
         return replay.apply(candidate);
       } catch (StoreRelocation relocation) {
         try {
@@ -114,7 +114,7 @@ public final class SandboxHost {
         }
       } catch (SandboxException e) {
         return e.toVerdict();
-      } catch (IOException | UncheckedIOException e) {
+      } catch (UncheckedIOException e) {
         return new Verdict.Inconclusive(
             "a private store failed: " + e.getMessage(), "run `raceproof doctor`");
       }
@@ -139,7 +139,7 @@ public final class SandboxHost {
 
   private HostReply createReply(@Nullable Verdict verdict, @Nullable ServiceCheck check) {
     ProcessPool pool = testbed.getProcessPool();
-    return new HostReply(verdict, check, pool.listWarmServices(), pool.listBuildPaths());
+    return new HostReply(verdict, check, pool.listWarmServices(), pool.listBuildPaths(), stores.countServers());
   }
 
   private static void readRequests(JsonPipe pipe, BlockingQueue<HostRequest> requests) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.store;
 
+import java.util.function.Consumer;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -34,8 +35,12 @@ public final class StoreSet implements Closeable {
                       ? event.position().startMicros()
                       : event.position().endMicros()));
 
+  /** If the traces address more, a server that no replayed event uses starts on first connect. */
+  private static final int MAX_EAGER_SERVER_COUNT = 8;
+
   private final StoreEnvironment environment;
   private final Map<ServerKey, PrivateStore> stores = new LinkedHashMap<>();
+  private volatile Consumer<StoreRoute> routeListener = route -> {};
 
   public StoreSet(StoreEnvironment environment) {
     this.environment = environment;
@@ -53,13 +58,13 @@ public final class StoreSet implements Closeable {
     return expiries;
   }
 
-  /** Starts the servers that {@code traces} address, and returns their routes. */
-  public List<StoreRoute> startStores(List<Trace> traces) throws IOException {
-    Set<StoreRoute> routes = new LinkedHashSet<>();
-    for (Event event : listStoreEvents(traces)) {
-      routes.add(prepareStore(event.operation()));
-    }
-    return List.copyOf(routes);
+  /** Sets the listener for the routes of the servers that {@link #deriveSeed} starts. */
+  public void setRouteListener(Consumer<StoreRoute> listener) {
+    routeListener = listener;
+  }
+
+  public synchronized int countServers() {
+    return stores.size();
   }
 
   /** Starts the server that {@code operation} addresses, and makes it ready for that operation. */
@@ -89,8 +94,14 @@ public final class StoreSet implements Closeable {
 
   /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
   public Seed deriveSeed(List<Trace> traces, Predicate<Event> replayed) throws IOException {
-    startStores(traces);
-    return new CombinedSeed(listStoreEvents(traces), replayed);
+    List<Event> events = listStoreEvents(traces);
+    boolean startsAll = events.stream().map(event -> ServerKey.of(getAddress(event.operation()))).distinct().count() <= MAX_EAGER_SERVER_COUNT;
+    for (Event event : events) {
+      if (startsAll || replayed.test(event)) {
+        routeListener.accept(prepareStore(event.operation()));
+      }
+    }
+    return new CombinedSeed(events, replayed);
   }
 
   public synchronized StoreState snapshotState() throws IOException {

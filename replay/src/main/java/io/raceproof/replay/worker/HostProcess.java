@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * #close()}.
  */
 final class HostProcess implements AutoCloseable {
+  private static final int MAX_STORE_COUNT = 24;
   private static final Set<String> INHERITED_VARIABLES =
       Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
 
@@ -43,6 +44,7 @@ final class HostProcess implements AutoCloseable {
   private final JsonPipe pipe;
   private volatile Set<String> warmServices = Set.of();
   private Set<String> buildPaths = Set.of();
+  private int storeCount;
 
   /** Returns once the host has sent an empty reply to its settings. */
   HostProcess(SandboxOptions options, Map<String, ServiceEntry> catalog) throws IOException {
@@ -80,7 +82,13 @@ final class HostProcess implements AutoCloseable {
     HostReply reply = pipe.readMessage(HostReply.class);
     warmServices = reply.warmServices();
     buildPaths = reply.buildPaths();
+    storeCount = reply.storeCount();
     return reply;
+  }
+
+  /** Warm services hold connections to the private stores, so only a new host stops unused ones. */
+  boolean hasTooManyStores() {
+    return storeCount > MAX_STORE_COUNT;
   }
 
   Set<String> getWarmServices() {

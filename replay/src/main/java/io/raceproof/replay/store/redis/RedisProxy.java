@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.redis;
 
+import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.Resp;
@@ -56,8 +57,10 @@ final class RedisProxy implements Closeable {
       InputStream input = new BufferedInputStream(client.getInputStream());
       CommandRewriter.Session session = rewriter.openSession();
       while (true) {
-        RedisServer.sendCommand(
-            upstream, session.rewriteCommand(RedisCommand.fromValue(Resp.readValue(input))));
+RedisCommand command = session.rewriteCommand(RedisCommand.fromValue(Resp.readValue(input)));
+RedisServer.sendCommand(upstream, command);
+RedisPoll poll = RedisPoll.parseCommand(command);
+if (poll != null && poll.timeoutIndex() >= 0) { server.expireBlockedPolls(); }
       }
     }
   }

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class RedisServer implements Closeable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_EXPIRY_DELAY = Duration.ofMillis(5);
 
   private final Process process;
   private final Path socketPath;
@@ -55,8 +56,8 @@ final class RedisServer implements Closeable {
                 "",
                 "--databases",
                 "256",
-                "--hz",
-                "100")
+                // Each timer wake-up of each server restarts the quiescence scan.
+"--hz", "1")
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(logPath.toFile())
@@ -113,6 +114,13 @@ final class RedisServer implements Closeable {
           "the private Redis server refused " + command.name() + ": " + error.message());
     }
     return reply;
+  }
+
+  /** Wakes the server once a poll's shortened timeout has passed. It checks only when it wakes. */
+  void expireBlockedPolls() throws IOException {
+    executeCommand(0, RedisCommand.of("PING"));
+    LockSupport.parkNanos(POLL_EXPIRY_DELAY.toNanos());
+    executeCommand(0, RedisCommand.of("PING"));
   }
 
   RedisValue executeOnKey(String name, DatabaseKey key, Object... arguments) throws IOException {
