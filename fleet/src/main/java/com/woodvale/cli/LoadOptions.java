@@ -37,7 +37,11 @@ final class LoadOptions {
       description = "Accesses per second to each hot row. Default: 500.")
   double hotRate = 500;
 
-  @Option(names = "--hot-lines", paramLabel = "N", description = "Send the hot rows N times fewer requests. The first keeps its rate with N pipelined accesses per sale. Default: 1.")
+  @Option(
+      names = "--hot-lines",
+      paramLabel = "N",
+      description =
+          "Send the hot rows N times fewer requests. The first keeps its rate with N pipelined accesses per sale. Default: 1.")
   int hotLineCount = 1;
 
   @Option(
@@ -71,7 +75,8 @@ final class LoadOptions {
             Duration.ofSeconds(seconds),
             trialRate,
             checkoutRate,
-            hotRate, hotLineCount,
+            hotRate,
+            hotLineCount,
             Duration.ofSeconds(racesFromSeconds),
             jobLatency),
         isFixedBuild);

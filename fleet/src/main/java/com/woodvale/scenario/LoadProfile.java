@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param trialRate the rate of each flow
  * @param checkoutRate the rate of the whole fleet
  * @param hotRate the rate of accesses to each hot row
- * @param hotLineCount the lines of a sale on the first hot row, by which both request rates are divided
+ * @param hotLineCount the lines of a sale on the first hot row, by which both request rates are
+ *     divided
  * @param racesFrom the time before which no trial is contended
  * @param jobLatency the time between a scheduled job's read and its write
  */

@@ -88,11 +88,13 @@ final class TrafficScenarios {
     trial.call(BACK, "stock", unit.with("quantity", HOT_STOCK));
     CompletableFuture<Void> sales =
         CompletableFuture.runAsync(
-            () -> sendSales(trial, unit.with("lines", profile.hotLineCount()), rate, saleCount), trial.context().executor());
+            () -> sendSales(trial, unit.with("lines", profile.hotLineCount()), rate, saleCount),
+            trial.context().executor());
     Threads.sleepMillis(getHotRaceTime(profile).toMillis());
     trial.call(FRONT, "return", unit.with("attachment_kb", 250));
     sales.join();
-    trial.expectEqual("stock", trial.readLong("stock"), HOT_STOCK - saleCount * profile.hotLineCount() + 1);
+    trial.expectEqual(
+        "stock", trial.readLong("stock"), HOT_STOCK - saleCount * profile.hotLineCount() + 1);
   }
 
   private static void sellOutOnce(Trial trial) {

@@ -1,6 +1,5 @@
 package com.woodvale.shop;
 
-import java.util.Collections;
 import static com.woodvale.platform.Role.BACK;
 
 import com.woodvale.platform.Shop;
@@ -8,6 +7,7 @@ import com.woodvale.store.Key;
 import com.woodvale.store.Redis;
 import com.woodvale.store.RedisCommand;
 import com.woodvale.util.Document;
+import java.util.Collections;
 import java.util.List;
 
 /** Reserves units of a product's stock. */
@@ -49,7 +49,9 @@ public final class Inventory {
     long quantity = request.getLong("quantity");
     int lineCount = (int) request.getLong("lines");
     if (lineCount > 1) {
-      shop.redis().executePipeline(stock, Collections.nCopies(lineCount, RedisCommand.of("DECRBY", stock, quantity)));
+      shop.redis()
+          .executePipeline(
+              stock, Collections.nCopies(lineCount, RedisCommand.of("DECRBY", stock, quantity)));
     } else {
       shop.redis().decrementBy(stock, quantity);
     }

@@ -16,4 +16,5 @@ public record HostReply(
     @Nullable Verdict verdict,
     @Nullable ServiceCheck check,
     Set<String> warmServices,
-    Set<String> buildPaths, int storeCount) {}
+    Set<String> buildPaths,
+    int storeCount) {}

@@ -139,7 +139,8 @@ public final class SandboxHost {
 
   private HostReply createReply(@Nullable Verdict verdict, @Nullable ServiceCheck check) {
     ProcessPool pool = testbed.getProcessPool();
-    return new HostReply(verdict, check, pool.listWarmServices(), pool.listBuildPaths(), stores.countServers());
+    return new HostReply(
+        verdict, check, pool.listWarmServices(), pool.listBuildPaths(), stores.countServers());
   }
 
   private static void readRequests(JsonPipe pipe, BlockingQueue<HostRequest> requests) {

@@ -1,6 +1,5 @@
 package io.raceproof.replay.store;
 
-import java.util.function.Consumer;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -14,10 +13,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -95,7 +93,9 @@ public final class StoreSet implements Closeable {
   /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
   public Seed deriveSeed(List<Trace> traces, Predicate<Event> replayed) throws IOException {
     List<Event> events = listStoreEvents(traces);
-    boolean startsAll = events.stream().map(event -> ServerKey.of(getAddress(event.operation()))).distinct().count() <= MAX_EAGER_SERVER_COUNT;
+    boolean startsAll =
+        events.stream().map(event -> ServerKey.of(getAddress(event.operation()))).distinct().count()
+            <= MAX_EAGER_SERVER_COUNT;
     for (Event event : events) {
       if (startsAll || replayed.test(event)) {
         routeListener.accept(prepareStore(event.operation()));

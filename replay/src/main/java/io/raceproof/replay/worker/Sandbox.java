@@ -116,7 +116,9 @@ public final class Sandbox implements AutoCloseable {
           "use Linux 5.11 or later with unprivileged user namespaces, and install bubblewrap 0.11 or util-linux and iproute2");
     }
     HostProcess current = host;
-    if (current != null && current.isCurrent(configuration.services()) && !current.hasTooManyStores()) {
+    if (current != null
+        && current.isCurrent(configuration.services())
+        && !current.hasTooManyStores()) {
       return current;
     }
     if (current != null) {

@@ -1,8 +1,8 @@
 package io.raceproof.replay.store.redis;
 
-import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.Resp;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -57,10 +57,13 @@ final class RedisProxy implements Closeable {
       InputStream input = new BufferedInputStream(client.getInputStream());
       CommandRewriter.Session session = rewriter.openSession();
       while (true) {
-RedisCommand command = session.rewriteCommand(RedisCommand.fromValue(Resp.readValue(input)));
-RedisServer.sendCommand(upstream, command);
-RedisPoll poll = RedisPoll.parseCommand(command);
-if (poll != null && poll.timeoutIndex() >= 0) { server.expireBlockedPolls(); }
+        RedisCommand command =
+            session.rewriteCommand(RedisCommand.fromValue(Resp.readValue(input)));
+        RedisServer.sendCommand(upstream, command);
+        RedisPoll poll = RedisPoll.parseCommand(command);
+        if (poll != null && poll.timeoutIndex() >= 0) {
+          server.expireBlockedPolls();
+        }
       }
     }
   }

@@ -57,7 +57,8 @@ final class RedisServer implements Closeable {
                 "--databases",
                 "256",
                 // Each timer wake-up of each server restarts the quiescence scan.
-"--hz", "1")
+                "--hz",
+                "1")
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(logPath.toFile())
