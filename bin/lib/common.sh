@@ -58,8 +58,9 @@ require_sql_server() {
       ;;
     mariadb)
       PATH=$PATH:/usr/sbin
-      require_program mariadbd mariadb-server-core mariadb-server
-      require_program mariadb mariadb-client-core mariadb-client
+      { command -v mariadbd && command -v mariadb; } >/dev/null ||
+        { install_debian_package mariadb-server-core && install_debian_package mariadb-client-core; } >&2 ||
+        exit_with_error "MariaDB is not on PATH; install the Debian packages mariadb-server-core and mariadb-client-core"
       ;;
     mysql)
       # Debian's mysqld is MariaDB.

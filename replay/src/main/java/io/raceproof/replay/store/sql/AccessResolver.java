@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,16 +81,22 @@ final class AccessResolver {
     Function<BoundStatement, Set<Access>> getAccesses =
         statement ->
             accesses.computeIfAbsent(statement.event().getId(), unused -> new LinkedHashSet<>());
-    // Inserts come first, so that every other statement knows the transient rows.
-    for (BoundStatement statement :
-        run.stream()
-            .sorted(Comparator.comparing(each -> !each.getModel().kind().isInsert()))
-            .toList()) {
+    // Inserts are resolved first, so that every other statement knows the transient rows.
+    IdentityHashMap<BoundStatement, Set<Access>> inserts = new IdentityHashMap<>();
+    run.stream()
+        .filter(
+            insert ->
+                insert.getModel().kind().isInsert()
+                    && !insert.scans().isEmpty()
+                    && insert.execution().isSettledBy(insert.requestKind()))
+        .forEach(insert -> inserts.put(insert, resolveWrite(insert)));
+    for (BoundStatement statement : run) {
       for (BoundScan scan : statement.scans()) {
         Set<Access> own = getAccesses.apply(statement);
         if (scan.scan().role() == TableScan.Role.TARGET) {
           if (statement.execution().isSettledBy(statement.requestKind())) {
-            addWrites(statement, own);
+            own.addAll(
+                inserts.containsKey(statement) ? inserts.get(statement) : resolveWrite(statement));
           } else if (!statement.getModel().kind().isInsert() && !isUniqueLookup(scan)) {
             // The statement selects its rows now, although its writes wait for the commit.
             own.add(
@@ -154,7 +161,8 @@ final class AccessResolver {
     }
   }
 
-  private void addWrites(BoundStatement write, Set<Access> accesses) {
+  private Set<Access> resolveWrite(BoundStatement write) {
+    Set<Access> accesses = new LinkedHashSet<>();
     AccessType type = write.execution().classifyWrite(write.requestKind());
     if (write.getModel().kind().isInsert()) {
       write.listInsertedRows().forEach(row -> addInsert(write, row, type, accesses));
@@ -166,6 +174,7 @@ final class AccessResolver {
         addRowWrite(write, target.table().formatPredicateKey(getPredicate(target)), type, accesses);
       }
     }
+    return accesses;
   }
 
   private List<String> listTargetKeys(BoundStatement write, AccessType type) {
