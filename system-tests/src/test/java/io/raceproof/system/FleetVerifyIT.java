@@ -94,7 +94,7 @@ class FleetVerifyIT {
   private Path writeMovedCatalog() throws IOException {
     String catalog =
         Files.readString(directory.resolve("raceproof.json"))
-            .replace("[\"127.0.0.1\"]", "[\"shop.invalid\"]");
+            .replace("[\\\"127.0.0.1\\\"]", "[\\\"shop.invalid\\\"]");
     assertThat(catalog).contains("shop.invalid");
     return Files.writeString(directory.resolve("moved.json"), catalog);
   }

@@ -59,7 +59,6 @@ public final class ReplayBackend implements Backend {
         new AgentMessage.Hello(
             environment.processKey(),
             origin.buildDigest(),
-            System.getProperty("java.home"),
             System.getProperty("java.class.path", "")));
     TimedWaitRewriter.install(instrumentation);
   }

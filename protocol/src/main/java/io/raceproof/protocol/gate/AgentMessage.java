@@ -7,8 +7,7 @@ import io.raceproof.protocol.event.Operation;
 /** A message from an agent in replay mode to its sandbox's host. */
 public sealed interface AgentMessage {
   /** The first message of a connection. */
-  record Hello(long processKey, String buildDigest, String javaHome, String classPath)
-      implements AgentMessage {}
+  record Hello(long processKey, String buildDigest, String classPath) implements AgentMessage {}
 
   /** The service bound {@code requestedPort}, and accepts its connections on {@code actualPort}. */
   record Listening(int requestedPort, int actualPort) implements AgentMessage {}

@@ -36,7 +36,6 @@ final class AgentMessageCodec {
       writer.writeEnum(Type.HELLO);
       writer.writeVarLong(hello.processKey());
       writer.writeString(hello.buildDigest());
-      writer.writeString(hello.javaHome());
       writer.writeString(hello.classPath());
     } else if (message instanceof AgentMessage.Listening listening) {
       writer.writeEnum(Type.LISTENING);
@@ -86,8 +85,7 @@ final class AgentMessageCodec {
   static AgentMessage readMessage(ByteReader reader) {
     return switch (reader.readEnum(Type.values())) {
       case HELLO ->
-          new AgentMessage.Hello(
-              reader.readVarLong(), reader.readString(), reader.readString(), reader.readString());
+          new AgentMessage.Hello(reader.readVarLong(), reader.readString(), reader.readString());
       case LISTENING -> new AgentMessage.Listening(reader.readVarInt(), reader.readVarInt());
       case NAME_QUERY -> new AgentMessage.NameQuery(reader.readString());
       case ROUTE_QUERY -> new AgentMessage.RouteQuery(reader.readString(), reader.readVarInt());

@@ -70,12 +70,7 @@ public final class SandboxHost {
                 MEMORY_CHECK_SECONDS,
                 TimeUnit.SECONDS);
     while (true) {
-      HostRequest request = requests.take();
-      HostReply reply = host.serveRequest(request);
-      pipe.writeMessage(
-          host.testbed.getProcessPool().disableArchivesAfterCrash()
-              ? host.serveRequest(request)
-              : reply);
+      pipe.writeMessage(host.serveRequest(requests.take()));
     }
   }
 

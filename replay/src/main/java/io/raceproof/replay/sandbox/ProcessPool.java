@@ -23,7 +23,6 @@ public final class ProcessPool {
   /** The memory reserved for a process that has not started yet. */
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
 
-  private final ClassArchives archives;
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
 
@@ -35,8 +34,7 @@ public final class ProcessPool {
   private int gatePort;
 
   ProcessPool(TestbedSettings settings) {
-    archives = new ClassArchives(settings);
-    launcher = new ServiceLauncher(settings, archives);
+    launcher = new ServiceLauncher(settings);
     memoryLimitBytes = settings.memoryLimitBytes();
   }
 
@@ -76,17 +74,17 @@ public final class ProcessPool {
     ServiceProcess process = processes.get(hello.processKey());
     if (process != null) {
       process.setHello(hello);
-      archives.addProcess(process, hello);
     }
     return Optional.ofNullable(process);
   }
 
   /** Returns the ids of the child processes that cannot take part in the current run. */
   Set<Long> listUninvolvedProcessIds() {
-    Set<Long> ids = new HashSet<>(archives.listBuilderIds());
-    listProcesses(process -> process.getOrigin() == null && process.getState() != State.STARTING)
-        .forEach(process -> ids.add(process.getHandle().pid()));
-    return ids;
+    return listProcesses(
+            process -> process.getOrigin() == null && process.getState() != State.STARTING)
+        .stream()
+        .map(process -> process.getHandle().pid())
+        .collect(Collectors.toSet());
   }
 
   ServiceProcess getProcess(Origin origin) {
@@ -106,14 +104,6 @@ public final class ProcessPool {
     return listProcesses(ServiceProcess::isAlive).stream()
         .map(ServiceProcess::getService)
         .collect(Collectors.toSet());
-  }
-
-  /**
-   * Returns true, at most once, if a JVM aborted while class archives were in use, and stops using
-   * them.
-   */
-  public boolean disableArchivesAfterCrash() {
-    return !listProcesses(ServiceProcess::hasAborted).isEmpty() && archives.disableArchives();
   }
 
   /** Returns the jars, class directories and scripts from which services have been started. */

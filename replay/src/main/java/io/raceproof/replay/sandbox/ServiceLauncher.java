@@ -34,10 +34,8 @@ final class ServiceLauncher {
           "-Dio.grpc.netty.shaded.io.netty.transport.noNative=true");
 
   private final TestbedSettings settings;
-  private final ClassArchives archives;
 
-  ServiceLauncher(TestbedSettings settings, ClassArchives archives) {
-    this.archives = archives;
+  ServiceLauncher(TestbedSettings settings) {
     this.settings = settings;
   }
 
@@ -59,8 +57,7 @@ final class ServiceLauncher {
     environment.put(
         ReplayEnvironment.VARIABLE,
         new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()).format());
-    environment.merge(
-        OPTIONS_VARIABLE, buildJvmOptions(service, processKey), (own, added) -> added + " " + own);
+    environment.merge(OPTIONS_VARIABLE, buildJvmOptions(), (own, added) -> added + " " + own);
     try {
       return new ServiceProcess(service, entry, bindAddress, builder.start());
     } catch (IOException e) {
@@ -70,9 +67,8 @@ final class ServiceLauncher {
     }
   }
 
-  private String buildJvmOptions(String service, long processKey) {
+  private String buildJvmOptions() {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
-    options.add(quoteOption(archives.getJvmOption(service, processKey)));
     options.add(quoteOption("-javaagent:" + settings.agentJar()));
     // The sandbox's user id may differ from the one that owns the home directory.
     options.add(quoteOption("-Duser.home=" + System.getenv().getOrDefault("HOME", "/tmp")));

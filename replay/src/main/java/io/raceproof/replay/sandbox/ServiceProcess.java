@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One running catalog command, and what its agent has reported. Thread-safe. */
 final class ServiceProcess {
-  private static final int SIGABRT_STATUS = 134;
 
   private final String service;
   private final ServiceEntry entry;
@@ -60,10 +59,6 @@ final class ServiceProcess {
 
   boolean isAlive() {
     return process.isAlive();
-  }
-
-  boolean hasAborted() {
-    return !process.isAlive() && process.exitValue() == SIGABRT_STATUS;
   }
 
   State getState() {
