@@ -54,7 +54,8 @@ class HttpClientIT {
             echoBody(exchange, ReplayEnvironment.TIMEOUT_STATUS);
           }
         });
-    dependency.start();
+    dependency.createContext("/traced", exchange -> echoBody(exchange, exchange.getRequestHeaders().containsKey("traceparent") ? 200 : 404));
+dependency.start();
     app =
         new HttpApp(
             InstrumentedJvm.start(
@@ -139,7 +140,15 @@ class HttpClientIT {
     }
   }
 
-  private HttpApp.Exchange sendCall(Client client, String url) throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void leavesTraceparentToOpenTelemetry(Client client) throws Exception {
+    boolean traced = System.getProperty("test.jvm.options", "").contains("opentelemetry");
+
+    assertThat(sendCall(client, getDependencyUrl("/traced")).response().body()).startsWith(traced ? "200" : "404");
+  }
+
+private HttpApp.Exchange sendCall(Client client, String url) throws Exception {
     return app.post("/call", "payload", "X-Client", client.name(), "X-Url", url);
   }
 

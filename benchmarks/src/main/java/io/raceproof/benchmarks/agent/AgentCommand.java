@@ -126,7 +126,7 @@ public final class AgentCommand implements Callable<Integer> {
         "-Draceproof.collectors=" + dependencies.getCollectorAddress());
   }
 
-  /** Only traces are exported, often enough that the default queue drops no span. */
+  /** Only traces are exported, as often as batches are, from a queue that drops no span. */
   private static List<String> getOtelOptions(Dependencies dependencies) {
     return List.of(
         "-javaagent:" + ROOT.resolve("benchmarks/target/peers/opentelemetry-javaagent.jar"),
@@ -134,7 +134,7 @@ public final class AgentCommand implements Callable<Integer> {
         "-Dotel.traces.sampler=always_on",
         "-Dotel.metrics.exporter=none",
         "-Dotel.logs.exporter=none",
-        "-Dotel.bsp.schedule.delay=250",
+        "-Dotel.bsp.schedule.delay=250", "-Dotel.bsp.max.queue.size=65536",
         "-Dotel.exporter.otlp.endpoint=http://127.0.0.1:" + dependencies.getHttpPort());
   }
 

@@ -33,19 +33,19 @@ final class ExecutorAdvice {
   static void forkCommand(@Argument(0) Runnable command) {
     Task task = command instanceof FutureTask ? null : Forked.forkFor(command);
     if (task != null) {
-      QUEUED.add(command, task);
+      QUEUED.add(Wrappers.unwrapFunction(command), task);
     }
   }
 
   @Before(type = POOL, method = "reject")
   static void cancelCommand(@Argument(0) Runnable command) {
-    QUEUED.cancel(command);
+    QUEUED.cancel(Wrappers.unwrapFunction(command));
   }
 
   @AtCall(type = POOL, method = "runWorker", call = "run")
   static Runnable bindCommand(@This Runnable command) {
-    return Forked.bind(
-        command, Forked.isPropagated(command.getClass()) ? QUEUED.take(command) : null);
+    Object submitted = Wrappers.unwrapFunction(command);
+return Forked.bind(command, Forked.isPropagated(submitted.getClass()) ? QUEUED.take(submitted) : null);
   }
 
   @Before(type = PACKAGE + "ThreadPerTaskExecutor", method = "execute", replaceArgument = 0)

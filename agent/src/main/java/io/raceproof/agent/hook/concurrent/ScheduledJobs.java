@@ -37,10 +37,11 @@ public final class ScheduledJobs {
   }
 
   static Runnable wrapJob(Runnable body, boolean periodic) {
-    if (!Forked.isPropagated(body.getClass())) {
+    Object submitted = Wrappers.unwrapJob(body);
+if (!Forked.isPropagated(submitted.getClass())) {
       return body;
     }
-    String name = findName(body);
+    String name = findName(submitted);
     if (name == null) {
       return Forked.bind(body, null);
     }
@@ -56,7 +57,7 @@ public final class ScheduledJobs {
     return current != null && !current.isJob();
   }
 
-  private static @Nullable String findName(Runnable body) {
+  private static @Nullable String findName(Object body) {
     Class<?> type = body.getClass();
     if (type.getName().startsWith("org.springframework.scheduling.")) {
       // Spring's wrappers end their description with the scheduled method's name.

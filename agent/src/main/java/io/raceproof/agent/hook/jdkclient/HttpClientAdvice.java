@@ -16,21 +16,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Records the calls of {@code java.net.http}, at the method behind both send and sendAsync. */
+/** Records the calls of {@code java.net.http}. */
 final class HttpClientAdvice {
   private static final String CLIENT = "jdk.internal.net.http.HttpClientImpl";
-  private static final String SEND =
+  private static final String FACADE = "jdk.internal.net.http.HttpClientFacade";
+private static final String SEND =
       "sendAsync(Ljava/net/http/HttpRequest;Ljava/net/http/HttpResponse$BodyHandler;"
           + "Ljava/net/http/HttpResponse$PushPromiseHandler;Ljava/util/concurrent/Executor;)";
 
   private HttpClientAdvice() {}
 
   @Before(
-      type = CLIENT,
-      method = {"send", SEND},
+      type = FACADE, method = {"send", "sendAsync"},
       replaceArgument = 0)
   static HttpRequest startCall(@Argument(0) HttpRequest request) {
-    Call call = request instanceof TracedRequest ? null : Call.begin();
+    Call call = Call.begin();
     return call == null ? request : new TracedRequest(request, call);
   }
 
@@ -42,7 +42,15 @@ final class HttpClientAdvice {
         : handler;
   }
 
-  @After(type = CLIENT, method = "send")
+  /** The facade returns the application's future, even if another agent replaced the client's. */
+@After(type = FACADE, method = "sendAsync")
+static void attachCall(@Argument(0) HttpRequest request, @Return Object response) {
+  if (request instanceof TracedRequest traced) {
+    Joins.attach(response, traced.getExchange());
+  }
+}
+
+@After(type = FACADE, method = "send")
   static void endCall(@Argument(0) HttpRequest request, @Thrown @Nullable Throwable failure) {
     if (request instanceof TracedRequest traced) {
       if (failure == null) {
@@ -57,7 +65,7 @@ final class HttpClientAdvice {
   @SuppressWarnings("FutureReturnValueIgnored")
   static void observeResult(
       @Argument(0) HttpRequest request,
-      @Argument(3) @Nullable Executor asyncExecutor,
+      
       @Return @Nullable CompletableFuture<?> response,
       @Thrown @Nullable Throwable thrown) {
     if (!(request instanceof TracedRequest traced)) {
@@ -68,9 +76,7 @@ final class HttpClientAdvice {
       exchange.fail(Objects.requireNonNull(thrown));
       return;
     }
-    if (asyncExecutor != null) {
-      Joins.attach(response, exchange);
-    }
+    
     response.whenComplete(
         (result, failure) -> {
           if (failure != null) {

@@ -20,20 +20,18 @@ import java.util.TreeMap;
 final class TracedRequest extends HttpRequest {
   private final HttpRequest original;
   private final ClientExchange exchange;
-  private final HttpHeaders headers;
+  private final String context;
 
   TracedRequest(HttpRequest original, Call call) {
     this.original = original;
-    Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    fields.putAll(original.headers().map());
+Map<String, List<String>> fields = original.headers().map();
     exchange =
         new ClientExchange(
             call, RequestHead.forCall(original.method(), original.uri(), HeaderCapture.of(fields)));
     exchange
         .getRequestBody()
         .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));
-    fields.put(CausalContext.HEADER_NAME, List.of(call.formatContextHeader()));
-    headers = HttpHeaders.of(fields, (name, value) -> true);
+context = call.formatContextHeader();
   }
 
   ClientExchange getExchange() {
@@ -72,9 +70,12 @@ final class TracedRequest extends HttpRequest {
     return original.version();
   }
 
-  @Override
-  public HttpHeaders headers() {
-    return headers;
+  /** Reads the headers again, since OpenTelemetry's agent adds its own only while it sends. */
+@Override public HttpHeaders headers() {
+Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+fields.putAll(original.headers().map());
+fields.put(CausalContext.HEADER_NAME, List.of(context));
+return HttpHeaders.of(fields, (name, value) -> true);
   }
 
   @Override

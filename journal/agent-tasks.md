@@ -1,0 +1,37 @@
+# Task boundaries and redaction
+
+## Which submissions fork
+
+Replay matches operations by path, so a step may be taken only where the application decides, never where timing does.
+Forking at every `execute` would count the HTTP client's internal tasks and would bind a pool's lazily started thread to
+the first request for ever. Forking only for application classes would miss `@Async`, whose lambda belongs to Spring. So
+classes have three owners (application, framework, infrastructure), and only infrastructure does not fork. One wrong guess:
+`Function.identity()` was treated as application code, but the JDK's client composes with it a timing-dependent number of
+times.
+
+For the same reason, the values event takes a branch's last step: consuming one more clock reading shifts no other path.
+
+Wrapping the runnables of a `ThreadPoolExecutor` would break priority queues, `remove` and `afterExecute` casts. The task
+travels in a weak map instead, and is bound at the worker's call of `run`.
+
+A callback that joined a sibling (OkHttp's `enqueue`, Spring's deferred results) first left its own joiner with an inexact
+label; the contract suite failed in 6 of 108 cases. A task now hands such joins on to its joiners.
+
+## Background loops
+
+Ending a pass at each sleep is simplest, but splits a job that sleeps between its read and its write, which is the very job
+that loses updates. A pass therefore ends when an earlier site recurs after a sleep.
+
+## Shutdown
+
+Closing the emitter in a shutdown hook runs concurrently with the application's graceful shutdown, so the last requests
+would come after the final seal. The emitter closes after all hooks have ended.
+
+## Card numbers
+
+The first rule accepted Visa's obsolete 13-digit length. One in ten 13-digit ids that start with 4 passes the Luhn check, so
+the fleet's ids were replaced, hashed to other shards in replay, and made proofs inconclusive. Rare lengths now need grouping
+or a nearby name such as `card`. Ids of 16 digits can still be hit; leaking a card is the worse fault.
+
+Tokens are not idempotent, since a token is itself a valid card number. Redaction is therefore off in replay mode, whose
+input is already redacted.
