@@ -54,8 +54,12 @@ class HttpClientIT {
             echoBody(exchange, ReplayEnvironment.TIMEOUT_STATUS);
           }
         });
-    dependency.createContext("/traced", exchange -> echoBody(exchange, exchange.getRequestHeaders().containsKey("traceparent") ? 200 : 404));
-dependency.start();
+    dependency.createContext(
+        "/traced",
+        exchange ->
+            echoBody(
+                exchange, exchange.getRequestHeaders().containsKey("traceparent") ? 200 : 404));
+    dependency.start();
     app =
         new HttpApp(
             InstrumentedJvm.start(
@@ -145,10 +149,11 @@ dependency.start();
   void leavesTraceparentToOpenTelemetry(Client client) throws Exception {
     boolean traced = System.getProperty("test.jvm.options", "").contains("opentelemetry");
 
-    assertThat(sendCall(client, getDependencyUrl("/traced")).response().body()).startsWith(traced ? "200" : "404");
+    assertThat(sendCall(client, getDependencyUrl("/traced")).response().body())
+        .startsWith(traced ? "200" : "404");
   }
 
-private HttpApp.Exchange sendCall(Client client, String url) throws Exception {
+  private HttpApp.Exchange sendCall(Client client, String url) throws Exception {
     return app.post("/call", "payload", "X-Client", client.name(), "X-Url", url);
   }
 

@@ -134,7 +134,8 @@ public final class AgentCommand implements Callable<Integer> {
         "-Dotel.traces.sampler=always_on",
         "-Dotel.metrics.exporter=none",
         "-Dotel.logs.exporter=none",
-        "-Dotel.bsp.schedule.delay=250", "-Dotel.bsp.max.queue.size=65536",
+        "-Dotel.bsp.schedule.delay=250",
+        "-Dotel.bsp.max.queue.size=65536",
         "-Dotel.exporter.otlp.endpoint=http://127.0.0.1:" + dependencies.getHttpPort());
   }
 

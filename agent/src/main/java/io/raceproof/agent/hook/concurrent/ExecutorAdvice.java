@@ -45,7 +45,8 @@ final class ExecutorAdvice {
   @AtCall(type = POOL, method = "runWorker", call = "run")
   static Runnable bindCommand(@This Runnable command) {
     Object submitted = Wrappers.unwrapFunction(command);
-return Forked.bind(command, Forked.isPropagated(submitted.getClass()) ? QUEUED.take(submitted) : null);
+    return Forked.bind(
+        command, Forked.isPropagated(submitted.getClass()) ? QUEUED.take(submitted) : null);
   }
 
   @Before(type = PACKAGE + "ThreadPerTaskExecutor", method = "execute", replaceArgument = 0)

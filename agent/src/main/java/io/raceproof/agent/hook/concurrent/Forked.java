@@ -32,7 +32,9 @@ public class Forked {
 
   /** Forks the current task for {@code function}, unless that is a library's internal work. */
   static @Nullable Task forkFor(@Nullable Object function) {
-    return function != null && isPropagated(Wrappers.unwrapFunction(function).getClass()) ? Tracer.forkCurrentTask() : null;
+    return function != null && isPropagated(Wrappers.unwrapFunction(function).getClass())
+        ? Tracer.forkCurrentTask()
+        : null;
   }
 
   static boolean isPropagated(Class<?> type) {

@@ -38,7 +38,7 @@ public final class ScheduledJobs {
 
   static Runnable wrapJob(Runnable body, boolean periodic) {
     Object submitted = Wrappers.unwrapJob(body);
-if (!Forked.isPropagated(submitted.getClass())) {
+    if (!Forked.isPropagated(submitted.getClass())) {
       return body;
     }
     String name = findName(submitted);

@@ -13,21 +13,21 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Records the calls of {@code java.net.http}. */
 final class HttpClientAdvice {
   private static final String CLIENT = "jdk.internal.net.http.HttpClientImpl";
   private static final String FACADE = "jdk.internal.net.http.HttpClientFacade";
-private static final String SEND =
+  private static final String SEND =
       "sendAsync(Ljava/net/http/HttpRequest;Ljava/net/http/HttpResponse$BodyHandler;"
           + "Ljava/net/http/HttpResponse$PushPromiseHandler;Ljava/util/concurrent/Executor;)";
 
   private HttpClientAdvice() {}
 
   @Before(
-      type = FACADE, method = {"send", "sendAsync"},
+      type = FACADE,
+      method = {"send", "sendAsync"},
       replaceArgument = 0)
   static HttpRequest startCall(@Argument(0) HttpRequest request) {
     Call call = Call.begin();
@@ -43,14 +43,14 @@ private static final String SEND =
   }
 
   /** The facade returns the application's future, even if another agent replaced the client's. */
-@After(type = FACADE, method = "sendAsync")
-static void attachCall(@Argument(0) HttpRequest request, @Return Object response) {
-  if (request instanceof TracedRequest traced) {
-    Joins.attach(response, traced.getExchange());
+  @After(type = FACADE, method = "sendAsync")
+  static void attachCall(@Argument(0) HttpRequest request, @Return Object response) {
+    if (request instanceof TracedRequest traced) {
+      Joins.attach(response, traced.getExchange());
+    }
   }
-}
 
-@After(type = FACADE, method = "send")
+  @After(type = FACADE, method = "send")
   static void endCall(@Argument(0) HttpRequest request, @Thrown @Nullable Throwable failure) {
     if (request instanceof TracedRequest traced) {
       if (failure == null) {
@@ -65,7 +65,6 @@ static void attachCall(@Argument(0) HttpRequest request, @Return Object response
   @SuppressWarnings("FutureReturnValueIgnored")
   static void observeResult(
       @Argument(0) HttpRequest request,
-      
       @Return @Nullable CompletableFuture<?> response,
       @Thrown @Nullable Throwable thrown) {
     if (!(request instanceof TracedRequest traced)) {
@@ -76,7 +75,7 @@ static void attachCall(@Argument(0) HttpRequest request, @Return Object response
       exchange.fail(Objects.requireNonNull(thrown));
       return;
     }
-    
+
     response.whenComplete(
         (result, failure) -> {
           if (failure != null) {

@@ -24,14 +24,14 @@ final class TracedRequest extends HttpRequest {
 
   TracedRequest(HttpRequest original, Call call) {
     this.original = original;
-Map<String, List<String>> fields = original.headers().map();
+    Map<String, List<String>> fields = original.headers().map();
     exchange =
         new ClientExchange(
             call, RequestHead.forCall(original.method(), original.uri(), HeaderCapture.of(fields)));
     exchange
         .getRequestBody()
         .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));
-context = call.formatContextHeader();
+    context = call.formatContextHeader();
   }
 
   ClientExchange getExchange() {
@@ -71,11 +71,12 @@ context = call.formatContextHeader();
   }
 
   /** Reads the headers again, since OpenTelemetry's agent adds its own only while it sends. */
-@Override public HttpHeaders headers() {
-Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-fields.putAll(original.headers().map());
-fields.put(CausalContext.HEADER_NAME, List.of(context));
-return HttpHeaders.of(fields, (name, value) -> true);
+  @Override
+  public HttpHeaders headers() {
+    Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    fields.putAll(original.headers().map());
+    fields.put(CausalContext.HEADER_NAME, List.of(context));
+    return HttpHeaders.of(fields, (name, value) -> true);
   }
 
   @Override
