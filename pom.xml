@@ -156,6 +156,11 @@
         <artifactId>mysql-connector-j</artifactId>
         <version>9.7.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.rabbitmq</groupId>
+        <artifactId>amqp-client</artifactId>
+        <version>5.25.0</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

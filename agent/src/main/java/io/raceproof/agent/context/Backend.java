@@ -2,12 +2,12 @@ package io.raceproof.agent.context;
 
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.protocol.clock.HybridClock;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where hooks' observations go: to the collectors in record mode, or to a sandbox in replay mode.
@@ -52,9 +52,9 @@ public interface Backend extends UnwatchedCounter {
   /** Blocks until the private server that {@code pending} addresses is ready for it. */
   default void prepareStore(Operation pending) {}
 
-  /** Returns the reply to {@code pending} from a private store that has no network server. */
-  default Bytes executeOperation(Operation pending) {
-    return Bytes.EMPTY;
+  /** Executes {@code pending} in the sandbox's broker, and returns a poll's delivery, if any. */
+  default @Nullable Operation executeOperation(Operation pending) {
+    return null;
   }
 
   /** Announces a call before it is sent, without blocking. The request may lack its body. */

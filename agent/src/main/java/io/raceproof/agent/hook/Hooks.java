@@ -32,6 +32,11 @@ public final class Hooks {
               ROOT + "kafka",
               "org.apache.kafka.clients.",
               "org.springframework.kafka.listener.KafkaMessageListenerContainer"),
+          Hook.forLibrary(
+              "rabbitmq",
+              ROOT + "rabbitmq",
+              "com.rabbitmq.client.impl.",
+              "org.springframework.amqp.rabbit.listener.BlockingQueueConsumer"),
           Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
           Hook.forLibrary("lettuce", ROOT + "lettuce", "io.lettuce.core.protocol."),
           Hook.forLibrary(

@@ -120,6 +120,12 @@ public final class Redactor {
     return digitCount >= CardNumbers.MIN_DIGIT_COUNT || JsonWebTokens.mayContainToken(text);
   }
 
+  /** As {@link #redactHeader}, for a message header of any encoding. Returns a copy. */
+  public byte[] redactBinaryHeader(String name, byte[] value) {
+    return redactHeader(name, new String(value, StandardCharsets.ISO_8859_1))
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
   /** A card number gets the same token inside a redacted field as anywhere else. */
   private static byte[] restoreCardTokens(byte[] original, byte[] withoutCards, byte[] result) {
     for (int index = 0; withoutCards != original && index < original.length; index++) {

@@ -5,7 +5,6 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.protocol.clock.HybridClock;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -16,6 +15,7 @@ import io.raceproof.protocol.gate.ReplayEnvironment;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replay mode: reports to a sandbox's host, which decides when each task continues. Thread-safe.
@@ -110,8 +110,8 @@ public final class ReplayBackend implements Backend {
   }
 
   @Override
-  public Bytes executeOperation(Operation pending) {
-    return host.awaitReply(new AgentMessage.StoreRequest(pending));
+  public @Nullable Operation executeOperation(Operation pending) {
+    return GateConnection.decodeOperation(host.awaitReply(new AgentMessage.StoreRequest(pending)));
   }
 
   @Override

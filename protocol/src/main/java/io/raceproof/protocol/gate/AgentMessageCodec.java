@@ -110,14 +110,14 @@ final class AgentMessageCodec {
     };
   }
 
-  private static void writePending(Operation pending, ByteWriter writer) {
+  static void writePending(Operation pending, ByteWriter writer) {
     writer.writeEnum(pending.protocol());
     writer.writeString(pending.target());
     writer.writeBytes(pending.request());
     writer.writeBytes(pending.seedHints());
   }
 
-  private static Operation readPending(ByteReader reader) {
+  static Operation readPending(ByteReader reader) {
     return new Operation(
         reader.readEnum(Protocol.values()),
         reader.readString(),

@@ -3,6 +3,7 @@ package io.raceproof.protocol.gate;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Operation;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -11,6 +12,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loopback connection between an agent in replay mode and its sandbox's host. The agent sends
@@ -43,6 +45,18 @@ public final class GateConnection {
 
   public static long decodeNumber(Bytes reply) {
     return new ByteReader(reply).readLong();
+  }
+
+  public static Bytes encodeOperation(@Nullable Operation pending) {
+    ByteWriter writer = new ByteWriter(256);
+    if (pending != null) {
+      AgentMessageCodec.writePending(pending, writer);
+    }
+    return writer.toBytes();
+  }
+
+  public static @Nullable Operation decodeOperation(Bytes reply) {
+    return reply.isEmpty() ? null : AgentMessageCodec.readPending(new ByteReader(reply));
   }
 
   public void writeRequest(long id, AgentMessage message) throws IOException {

@@ -46,23 +46,8 @@ public record KafkaOperation(Type type, ConsumerIdentity consumer, List<KafkaRec
   }
 
   public static KafkaOperation fromOperation(Operation operation) {
-    return decodeOperation(operation.request(), new ByteReader(operation.seedHints()));
-  }
-
-  public static KafkaOperation fromBytes(Bytes bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    return decodeOperation(reader.readBytes(), new ByteReader(reader.readBytes()));
-  }
-
-  public Bytes toBytes() {
-    Operation operation = toOperation(Completion.REPLIED);
-    ByteWriter writer = new ByteWriter(512);
-    writer.writeBytes(operation.request());
-    writer.writeBytes(operation.seedHints());
-    return writer.toBytes();
-  }
-
-  private static KafkaOperation decodeOperation(Bytes request, ByteReader hints) {
+    Bytes request = operation.request();
+    ByteReader hints = new ByteReader(operation.seedHints());
     int version = hints.readByte();
     if (version != VERSION) {
       throw new FormatException("Kafka operation has version " + version + ", expected " + VERSION);

@@ -31,7 +31,6 @@ class KafkaOperationTest {
 
     assertThat(KafkaOperation.fromOperation(batch.toOperation(Completion.REPLIED)))
         .isEqualTo(batch);
-    assertThat(KafkaOperation.fromBytes(batch.toBytes())).isEqualTo(batch);
   }
 
   @Test

@@ -7,10 +7,10 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.redis.RedisDelivery;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.run.RunStep;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class RetryEvidence {
   private static final Set<Integer> RETRY_STATUSES = Set.of(202, 423, 425, 429, 503);
+  private static final Set<Protocol> BROKERS = Set.of(Protocol.KAFKA, Protocol.RABBITMQ);
 
   private RetryEvidence() {}
 
@@ -30,20 +31,23 @@ final class RetryEvidence {
     }
     Set<Behavior.Action> expected = comparison.awareness().getBehavior(reference, actor).actions();
     Set<Behavior.Action> actual = comparison.awareness().getBehavior(suspect, actor).actions();
-    Set<String> queues =
+    List<Operation> deliveries =
         suspect.steps().stream()
             .filter(
                 step ->
                     step.actorIndex() == actor
                         && step.event().kind() == EventKind.ENTRY
                         && !step.event().messages().isEmpty())
-            .flatMap(step -> streamQueueNames(step.event().operation()))
-            .collect(Collectors.toSet());
+            .map(step -> step.event().operation())
+            .toList();
     Predicate<RunStep> onOwnQueue =
         step ->
             step.actorIndex() == actor
                 && step.event().kind() == EventKind.COMMAND
-                && queues.stream().anyMatch(Text.decodeRequest(step.event())::contains);
+                && deliveries.stream()
+                    .filter(delivery -> delivery.protocol() == step.event().operation().protocol())
+                    .flatMap(RetryEvidence::streamQueueNames)
+                    .anyMatch(Text.decodeRequest(step.event())::contains);
     return suspect
         .streamWrites(actor)
         .filter(
@@ -53,6 +57,7 @@ final class RetryEvidence {
         .filter(
             write ->
                 onOwnQueue.test(write.step())
+                    || BROKERS.contains(write.getEvent().operation().protocol())
                     || comparison.roles().hasUsage(suspect.maskKey(write), PatternUsage::consumed))
         .findFirst()
         .map(
@@ -60,7 +65,9 @@ final class RetryEvidence {
                 "it queues the work in " + write.getResource().key() + ", which has a consumer")
         .or(
             () ->
-                reference.steps().stream().anyMatch(onOwnQueue)
+                reference.steps().stream()
+                            .filter(step -> step.event().messages().isEmpty())
+                            .anyMatch(onOwnQueue)
                         && suspect.steps().stream().noneMatch(onOwnQueue)
                     ? Optional.of("it leaves its message unacknowledged")
                     : Optional.empty());

@@ -1,6 +1,5 @@
 package io.raceproof.replay.router;
 
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.StoreAddress;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The network as sandboxed services see it. Every name resolves and every address accepts
@@ -53,7 +53,7 @@ public final class Router {
   }
 
   /** Passes {@code pending} to a private store that has no network server. */
-  public Bytes executeOperation(Operation pending) throws IOException {
+  public @Nullable Operation executeOperation(Operation pending) throws IOException {
     return stores.getStore(pending).executeOperation(pending);
   }
 
@@ -92,6 +92,8 @@ public final class Router {
     Protocol protocol = ProtocolDetector.detectProtocol(prefix);
     if (protocol == Protocol.HTTP) {
       HttpTransport.serveRequests(input, socket.getOutputStream(), destination, callHandler);
+    } else if (protocol == Protocol.RABBITMQ) {
+      new AmqpTransport().serveConnection(input, socket.getOutputStream());
     } else if (StoreDrivers.findDriver(protocol).isPresent()) {
       StoreRoute route =
           stores.startStore(

@@ -77,7 +77,9 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       }
       connection.writeReply(request.id(), Bytes.EMPTY);
     } else if (message instanceof AgentMessage.StoreRequest storeRequest) {
-      connection.writeReply(request.id(), router.executeOperation(storeRequest.pending()));
+      connection.writeReply(
+          request.id(),
+          GateConnection.encodeOperation(router.executeOperation(storeRequest.pending())));
     } else if (message instanceof AgentMessage.ValuesQuery query) {
       connection.writeReply(
           request.id(),

@@ -1,6 +1,5 @@
 package io.raceproof.replay.store;
 
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
@@ -72,9 +71,12 @@ public interface PrivateStore extends Closeable {
   default void preparePoll(Operation poll, String consumerId, @Nullable Event recordedDelivery)
       throws IOException {}
 
-  /** Executes an operation that an agent sends over its gate connection. Any thread may call it. */
-  default Bytes executeOperation(Operation pending) {
-    return Bytes.EMPTY;
+  /**
+   * Executes an operation that an agent sends over its gate connection, and returns a poll's
+   * delivery, if any. Any thread may call it.
+   */
+  default @Nullable Operation executeOperation(Operation pending) {
+    return null;
   }
 
   /** Whether {@code poll} may return {@code message} now. */

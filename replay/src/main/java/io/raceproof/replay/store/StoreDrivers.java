@@ -2,6 +2,7 @@ package io.raceproof.replay.store;
 
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.kafka.KafkaDriver;
+import io.raceproof.replay.store.rabbitmq.RabbitDriver;
 import io.raceproof.replay.store.redis.RedisDriver;
 import io.raceproof.replay.store.sql.SqlDriver;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.Optional;
 /** The supported kinds of store. */
 public final class StoreDrivers {
   private static final List<StoreDriver> DRIVERS =
-      List.of(new RedisDriver(), new SqlDriver(), new KafkaDriver());
+      List.of(new RedisDriver(), new SqlDriver(), new KafkaDriver(), new RabbitDriver());
 
   private StoreDrivers() {}
 

@@ -5,7 +5,6 @@ import io.raceproof.agent.util.Reflection;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.kafka.KafkaRecord;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -71,14 +70,11 @@ final class Records {
         .toList();
   }
 
-  /** A header's value may be binary, which ISO-8859-1 preserves. */
   private static @Nullable Bytes redactHeader(Header header) {
     if (header.value() == null) {
       return null;
     }
-    String value = new String(header.value(), StandardCharsets.ISO_8859_1);
     String name = header.key().toLowerCase(Locale.ROOT);
-    return Bytes.wrap(
-        AgentRuntime.getRedactor().redactHeader(name, value).getBytes(StandardCharsets.ISO_8859_1));
+    return Bytes.wrap(AgentRuntime.getRedactor().redactBinaryHeader(name, header.value()));
   }
 }

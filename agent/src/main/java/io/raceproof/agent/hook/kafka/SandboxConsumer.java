@@ -7,7 +7,6 @@ import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.HostException;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.kafka.ConsumerIdentity;
@@ -129,11 +128,11 @@ final class SandboxConsumer {
     // Releases the partitions of the previous delivery.
     backend.executeOperation(poll);
     Command.gatePoll(poll, List.of()).join();
-    Bytes reply = backend.executeOperation(poll);
-    if (reply.isEmpty()) {
+    Operation reply = backend.executeOperation(poll);
+    if (reply == null) {
       return ConsumerRecords.empty();
     }
-    List<KafkaRecord> records = KafkaOperation.fromBytes(reply).records();
+    List<KafkaRecord> records = KafkaOperation.fromOperation(reply).records();
     addPartitions(records.stream().map(Records::getPartition));
     records.forEach(
         record -> positions.put(Records.getPartition(record), record.position().offset() + 1));

@@ -1,43 +1,35 @@
 package io.raceproof.replay.store.kafka;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.kafka.ConsumerIdentity;
 import io.raceproof.protocol.kafka.KafkaOperation;
 import io.raceproof.protocol.kafka.KafkaRecord;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.run.StoredValue;
-import io.raceproof.replay.store.PrivateStore;
+import io.raceproof.replay.store.InMemoryBroker;
 import io.raceproof.replay.store.QueuedMessage;
-import io.raceproof.replay.store.Seed;
-import io.raceproof.replay.store.UnknownRead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The topics and consumer groups of one run, in memory. The scheduler keeps each partition's
  * records in order; this class decides which consumer may take one. Thread-safe.
  *
  * <ul>
- *   <li>Records that one consumer handled in production go to one consumer in a run.
  *   <li>In a group, a partition belongs to the consumer that took its last record until that
  *       consumer polls again.
  *   <li>After a seek, a partition delivers the repeated record before any other.
  * </ul>
  */
-final class KafkaStore implements PrivateStore, Seed {
-  private final Map<String, List<StoredValue.Element>> topics = new HashMap<>();
-  private final Map<Long, Long> consumersByRecordedId = new HashMap<>();
+final class KafkaStore extends InMemoryBroker {
   private final Map<GroupPartition, Long> owners = new HashMap<>();
   private final Map<GroupPartition, Long> nextOffsets = new HashMap<>();
   private final List<GroupPartition> pendingSeeks = new ArrayList<>();
-  private final Map<Long, KafkaOperation> preparedDeliveries = new HashMap<>();
 
   /**
    * Consumers without a group do not exclude each other, so {@code consumerId} is 0 for all others.
@@ -53,61 +45,28 @@ final class KafkaStore implements PrivateStore, Seed {
   }
 
   @Override
-  public int getPort() {
-    return 0;
-  }
-
-  @Override
-  public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
-    return this;
-  }
-
-  @Override
   public synchronized void resetStores() {
-    topics.clear();
-    consumersByRecordedId.clear();
+    super.resetStores();
     owners.clear();
     nextOffsets.clear();
     pendingSeeks.clear();
-    preparedDeliveries.clear();
   }
 
   @Override
-  public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
-    return List.of();
-  }
-
-  @Override
-  public void restoreObservedValues(Event recordedCommand) {}
-
-  @Override
-  public synchronized List<StoreState.Entry> snapshotEntries() {
-    return topics.entrySet().stream()
-        .map(
-            topic ->
-                new StoreState.Entry(
-                    KafkaOperation.createResource(topic.getKey()),
-                    new StoredValue(StoredValue.Shape.SEQUENCE, topic.getValue())))
-        .toList();
-  }
-
-  @Override
-  public synchronized Bytes executeOperation(Operation pending) {
+  public synchronized @Nullable Operation executeOperation(Operation pending) {
     KafkaOperation operation = KafkaOperation.fromOperation(pending);
     if (operation.type() == KafkaOperation.Type.POLL) {
-      return takeDelivery(operation.consumer());
+      return answerPoll(operation.consumer());
     }
     KafkaRecord record = operation.records().get(0);
     if (operation.type() == KafkaOperation.Type.SEEK) {
       pendingSeeks.add(GroupPartition.of(operation.consumer(), record));
     } else {
-      topics
-          .computeIfAbsent(record.topic(), unused -> new ArrayList<>())
-          .add(
-              new StoredValue.Element(
-                  Bytes.EMPTY, Objects.requireNonNullElse(record.value(), Bytes.EMPTY)));
+      appendMessage(
+          KafkaOperation.createResource(record.topic()),
+          Objects.requireNonNullElse(record.value(), Bytes.EMPTY));
     }
-    return Bytes.EMPTY;
+    return null;
   }
 
   @Override
@@ -116,7 +75,7 @@ final class KafkaStore implements PrivateStore, Seed {
     ConsumerIdentity recorded =
         KafkaOperation.fromOperation(message.entry().operation()).consumer();
     return consumer.group().equals(recorded.group())
-        && consumersByRecordedId.getOrDefault(recorded.id(), consumer.id()) == consumer.id()
+        && canActAs(consumer.id(), recorded.id())
         && listRecords(consumer, message).stream()
             .allMatch(
                 record -> {
@@ -131,29 +90,26 @@ final class KafkaStore implements PrivateStore, Seed {
   public synchronized void prepareDelivery(
       Operation poll, String processId, QueuedMessage message) {
     ConsumerIdentity consumer = KafkaOperation.fromOperation(poll).consumer();
-    consumersByRecordedId.put(
-        KafkaOperation.fromOperation(message.entry().operation()).consumer().id(), consumer.id());
-    preparedDeliveries.put(
+    putDelivery(
         consumer.id(),
-        new KafkaOperation(KafkaOperation.Type.DELIVERY, consumer, listRecords(consumer, message)));
+        KafkaOperation.fromOperation(message.entry().operation()).consumer().id(),
+        new KafkaOperation(KafkaOperation.Type.DELIVERY, consumer, listRecords(consumer, message))
+            .toOperation(Completion.PENDING));
   }
 
-  @Override
-  public void close() {}
-
-  private Bytes takeDelivery(ConsumerIdentity consumer) {
+  private @Nullable Operation answerPoll(ConsumerIdentity consumer) {
     owners.values().removeIf(owner -> owner == consumer.id());
-    KafkaOperation delivery = preparedDeliveries.remove(consumer.id());
+    Operation delivery = takeDelivery(consumer.id());
     if (delivery == null) {
-      return Bytes.EMPTY;
+      return null;
     }
-    for (KafkaRecord record : delivery.records()) {
+    for (KafkaRecord record : KafkaOperation.fromOperation(delivery).records()) {
       GroupPartition partition = GroupPartition.of(consumer, record);
       owners.put(partition, consumer.id());
       nextOffsets.merge(partition, record.position().offset() + 1, Math::max);
       pendingSeeks.remove(partition);
     }
-    return delivery.toBytes();
+    return delivery;
   }
 
   /**

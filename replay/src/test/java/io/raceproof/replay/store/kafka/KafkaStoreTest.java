@@ -88,7 +88,7 @@ class KafkaStoreTest {
 
   private List<KafkaRecord> deliverMessage(Operation poll, QueuedMessage message) {
     store.prepareDelivery(poll, "", message);
-    return KafkaOperation.fromBytes(store.executeOperation(poll)).records();
+    return KafkaOperation.fromOperation(store.executeOperation(poll)).records();
   }
 
   private static KafkaRecord createRecord(int partition, long offset) {

@@ -1,9 +1,8 @@
-package io.raceproof.system.kafka;
+package io.raceproof.system.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.example.kafka.KafkaScenarios;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.protocol.json.Json;
@@ -15,43 +14,52 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.common.Uuid;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * {@link KafkaScenarios} on a real broker, from the agent to the verdicts. The system property
- * {@code kafka.clients.jar} selects another version of the client.
+ * A service with bugs and correct twins on a real broker, from the agent to the verdicts. The
+ * system property {@code test.client.jar} selects another version of the client library.
  */
-class KafkaReplayIT {
+abstract class BrokerContract {
   private static final Duration TIMEOUT =
       Duration.ofSeconds(Long.getLong("test.timeout.seconds", 600));
-  private static final List<String> JAVA =
+  static final List<String> JAVA =
       List.of(
           Path.of(System.getProperty("java.home"), "bin", "java").toString(),
           "-Xmx256m",
           "-XX:+UseSerialGC",
           "-XX:TieredStopAtLevel=1");
-  private static final String CLASS_PATH = System.getProperty("java.class.path");
+  static final String CLASS_PATH = System.getProperty("java.class.path");
 
   private final int basePort =
       Integer.getInteger("test.base.port", 20_000 + 110 * ThreadLocalRandom.current().nextInt(100));
-  private final int kafkaPort = basePort + 100;
-  private final int redisPort = basePort + 102;
+  final int brokerPort = basePort + 100;
+  private final int redisPort = basePort + 104;
   private final int servicePort = basePort + 103;
   private final List<Process> processes = new ArrayList<>();
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
+
+  private final Class<?> service;
+  private final List<String> bugs;
+  private final List<String> twins;
+
+  BrokerContract(Class<?> service, List<String> bugs, List<String> twins) {
+    this.service = service;
+    this.bugs = bugs;
+    this.twins = twins;
+  }
 
   @Test
   void confirmsEveryBugAndNoTwin() throws Exception {
@@ -71,16 +79,15 @@ class KafkaReplayIT {
               assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
               assertThat(listScenarios(findings, "confirmed"))
                   .as("%s", findings)
-                  .hasSameElementsAs(KafkaScenarios.BUGS);
-              assertThat(listScenarios(findings, "refuted"))
-                  .as("%s", findings)
-                  .containsAll(KafkaScenarios.TWINS);
+                  .hasSameElementsAs(bugs);
+              assertThat(listScenarios(findings, "refuted")).as("%s", findings).containsAll(twins);
             });
     assertThat(directory.resolve("service.log")).content().doesNotContain("raceproof-agent:");
   }
 
   @AfterEach
   void stopProcesses() throws IOException {
+    processes.stream().flatMap(Process::descendants).forEach(ProcessHandle::destroyForcibly);
     processes.forEach(Commands::killProcess);
     Commands.awaitExit(
         startProcess(
@@ -92,46 +99,14 @@ class KafkaReplayIT {
             directory.resolve("cluster")));
   }
 
-  private void startBroker() throws IOException {
-    Path properties =
-        Files.writeString(
-            directory.resolve("kafka.properties"),
-            """
-        node.id=1
-        process.roles=broker,controller
-        log.dirs=%1$s/kafka
-        listeners=PLAINTEXT://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
-        controller.listener.names=CONTROLLER
-        controller.quorum.voters=1@127.0.0.1:%3$d
-        offsets.topic.num.partitions=1
-        offsets.topic.replication.factor=1
-        transaction.state.log.num.partitions=1
-        transaction.state.log.replication.factor=1
-        transaction.state.log.min.isr=1
-        group.initial.rebalance.delay.ms=0
-        log.cleaner.dedupe.buffer.size=2097152
-        """
-                .formatted(directory, kafkaPort, kafkaPort + 1));
-    Commands.awaitExit(
-        startProcess(
-            "kafka",
-            JAVA,
-            "-cp",
-            CLASS_PATH,
-            "kafka.tools.StorageTool",
-            "format",
-            "--cluster-id=" + Uuid.randomUuid(),
-            "--config",
-            properties));
-    startProcess("kafka", JAVA, "-cp", CLASS_PATH, "kafka.Kafka", properties);
-  }
+  /** Starts a broker on {@link #brokerPort}. It may also use the next two ports. */
+  abstract void startBroker() throws IOException;
 
   private void startService() throws IOException {
     String classPath =
-        System.getProperty("kafka.clients.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
+        System.getProperty("test.client.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
     List<Object> arguments =
-        List.of(
-            "-cp", classPath, KafkaScenarios.class.getName(), kafkaPort, redisPort, servicePort);
+        List.of("-cp", classPath, service.getName(), brokerPort, redisPort, servicePort);
     Path configuration = directory.resolve("raceproof.json");
     Map<String, Object> entry =
         Map.of("command", Commands.buildProcess(JAVA, arguments).command(), "port", servicePort);
@@ -148,7 +123,7 @@ class KafkaReplayIT {
             "--base-port",
             basePort,
             "--sandbox-slots=2");
-    waitForPort(kafkaPort);
+    waitForPort(brokerPort);
     startProcess(
         "service",
         JAVA,
@@ -163,8 +138,8 @@ class KafkaReplayIT {
   private void sendTraffic() throws IOException, InterruptedException {
     HttpClient client = HttpClient.newHttpClient();
     for (int id = 1000; id < 1025; id++) {
-      for (String topic : KafkaScenarios.TOPICS) {
-        URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + topic + "/" + id);
+      for (String scenario : Stream.concat(bugs.stream(), twins.stream()).toList()) {
+        URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id);
         HttpRequest request =
             HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build();
         assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
@@ -184,7 +159,7 @@ class KafkaReplayIT {
         .toList();
   }
 
-  private static void waitForPort(int port) {
+  static void waitForPort(int port) {
     await()
         .atMost(TIMEOUT)
         .ignoreExceptions()
@@ -200,7 +175,7 @@ class KafkaReplayIT {
     return Json.MAPPER.readTree(process.getInputStream());
   }
 
-  private Process startProcess(String name, Object... words) throws IOException {
+  Process startProcess(String name, Object... words) throws IOException {
     Process process =
         Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log"));
     processes.add(process);

@@ -1,12 +1,8 @@
-package com.example.kafka;
+package com.example.broker;
 
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,25 +18,24 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import redis.clients.jedis.Jedis;
 
 /**
- * A service with plain poll loops. {@code POST /TOPIC/ID} runs one scenario on the Redis key {@code
- * TOPIC:ID}. Its arguments are the ports of Kafka, Redis and itself.
+ * The scenarios on Kafka, with plain poll loops and one topic for each. The arguments are the ports
+ * of Kafka, Redis and this service.
  */
 public final class KafkaScenarios {
   public static final List<String> BUGS = List.of("spread", "pooled", "premature", "shared");
-  public static final List<String> TWINS = List.of("keyed", "retried", "transacted", "single");
-  public static final List<String> TOPICS = Stream.concat(BUGS.stream(), TWINS.stream()).toList();
+  public static final List<String> TWINS = List.of("ordered", "retried", "transacted", "single");
+  private static final List<String> TOPICS = Stream.concat(BUGS.stream(), TWINS.stream()).toList();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final String bootstrapServers;
-  private final int redisPort;
+  private final ScenarioService service;
   private final KafkaProducer<String, String> producer;
   private final KafkaProducer<String, String> transactionalProducer;
 
   private KafkaScenarios(int kafkaPort, int redisPort) {
-    this.redisPort = redisPort;
+    service = new ScenarioService(redisPort);
     bootstrapServers = "127.0.0.1:" + kafkaPort;
     producer =
         new KafkaProducer<>(
@@ -73,72 +68,36 @@ public final class KafkaScenarios {
     }
     transactionalProducer.initTransactions();
     for (String topic : TOPICS) {
-      if (List.of("spread", "keyed", "shared").contains(topic)) {
+      if (List.of("spread", "ordered", "shared").contains(topic)) {
         startConsumer(topic, consumer -> consumer.assign(List.of(new TopicPartition(topic, 0))));
         startConsumer(topic, consumer -> consumer.assign(List.of(new TopicPartition(topic, 1))));
       } else {
         startConsumer(topic, consumer -> consumer.subscribe(List.of(topic)));
       }
     }
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            String[] path = exchange.getRequestURI().getPath().split("/", -1);
-            runScenario(path[1], path[1] + ":" + path[2]);
-            exchange.sendResponseHeaders(204, -1);
-          }
-        });
-    server.start();
+    ScenarioService.startServer(port, this::runScenario);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void runScenario(String topic, String key) {
-    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
-      switch (topic) {
-        case "spread", "shared", "single" -> {
-          producer.send(new ProducerRecord<>(topic, 0, key, "170"));
-          producer.send(new ProducerRecord<>(topic, 1, key, "250"));
-        }
-        case "keyed", "pooled" -> {
-          producer.send(new ProducerRecord<>(topic, key, "PACKED"));
-          producer.send(new ProducerRecord<>(topic, key, "SHIPPED"));
-        }
-        case "transacted" -> {
-          transactionalProducer.beginTransaction();
-          transactionalProducer.send(new ProducerRecord<>(topic, key, "CREATED"));
-          redis.set(key, "170");
-          transactionalProducer.commitTransaction();
-        }
-        default -> {
-          producer.send(new ProducerRecord<>(topic, key, "CREATED"));
-          redis.set(key, "170");
-        }
-      }
+    boolean transacted = topic.equals("transacted");
+    if (transacted) {
+      transactionalProducer.beginTransaction();
+    }
+    List<String> values = ScenarioService.listValues(topic);
+    for (int index = 0; index < values.size(); index++) {
+      Integer partition = List.of("spread", "shared", "single").contains(topic) ? index : null;
+      (transacted ? transactionalProducer : producer)
+          .send(new ProducerRecord<>(topic, partition, key, values.get(index)));
+    }
+    service.writeAfterPublish(topic, key);
+    if (transacted) {
+      transactionalProducer.commitTransaction();
     }
   }
 
-  /** Returns false if the record must be delivered again. */
   private boolean handleRecord(ConsumerRecord<String, String> record) {
-    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
-      switch (record.topic()) {
-        case "spread", "keyed", "pooled" -> redis.set(record.key(), record.value());
-        case "shared", "single" -> {
-          long balance = Long.parseLong(Objects.requireNonNullElse(redis.get(record.key()), "0"));
-          redis.set(record.key(), Long.toString(balance + Long.parseLong(record.value())));
-        }
-        default -> {
-          String amount = redis.get(record.key());
-          if (amount == null) {
-            return !record.topic().equals("retried");
-          }
-          redis.set(record.key() + ":invoice", amount);
-        }
-      }
-    }
-    return true;
+    return service.handleMessage(record.topic(), record.key(), record.value());
   }
 
   private void startConsumer(String group, Consumer<KafkaConsumer<String, String>> subscription)

@@ -1,0 +1,121 @@
+package io.raceproof.agent.hook.rabbitmq;
+
+import com.rabbitmq.client.AMQP;
+import com.rabbitmq.client.Channel;
+import com.rabbitmq.client.Consumer;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.MethodName;
+import io.raceproof.agent.weave.Advice.Return;
+import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the publishes, deliveries and acknowledgements of the RabbitMQ Java client's channels.
+ */
+final class ChannelAdvice {
+  private static final String CHANNEL = "com.rabbitmq.client.impl.ChannelN";
+
+  /** It overrides the acknowledgements without calling its superclass. */
+  private static final String RECOVERY_CHANNEL =
+      "com.rabbitmq.client.impl.recovery.RecoveryAwareChannelN";
+
+  private static final String PUBLISH =
+      "basicPublish(Ljava/lang/String;Ljava/lang/String;ZZLcom/rabbitmq/client/AMQP$BasicProperties;[B)";
+  private static final String CONSUME =
+      "basicConsume(Ljava/lang/String;ZLjava/lang/String;ZZLjava/util/Map;Lcom/rabbitmq/client/Consumer;)";
+
+  private ChannelAdvice() {}
+
+  @Before(type = CHANNEL, method = PUBLISH)
+  static void publishMessage(
+      @This Channel channel,
+      @Argument(0) String exchange,
+      @Argument(1) String routingKey,
+      @Argument(4) AMQP.@Nullable BasicProperties properties,
+      @Argument(5) byte @Nullable [] body)
+      throws IOException {
+    if (channel.isOpen()) {
+      ChannelState state = ChannelState.getState(channel);
+      state.addCommand(
+          new RabbitOperation(
+              RabbitOperation.Type.PUBLISH,
+              state.getId(),
+              List.of(),
+              Messages.copyMessage(exchange, routingKey, properties, body)));
+    }
+  }
+
+  @Before(type = CHANNEL, method = CONSUME, replaceArgument = 6)
+  static Consumer traceConsumer(
+      @This Object channel,
+      @Argument(0) String queue,
+      @Argument(1) boolean autoAck,
+      @Argument(6) Consumer consumer) {
+    return new TracedConsumer(ChannelState.getState(channel), queue, autoAck, consumer);
+  }
+
+  @After(type = CHANNEL, method = CONSUME)
+  static void addConsumer(
+      @This Object channel, @Argument(6) TracedConsumer consumer, @Return String tag) {
+    ChannelState.getState(channel).updateSandbox(sandbox -> sandbox.addConsumer(tag, consumer));
+  }
+
+  @Before(type = CHANNEL, method = "basicQos(IIZ)")
+  static void setPrefetchCount(@This Object channel, @Argument(1) int count) {
+    ChannelState.getState(channel).updateSandbox(sandbox -> sandbox.setPrefetchCount(count));
+  }
+
+  @Before(
+      type = {CHANNEL, RECOVERY_CHANNEL},
+      method = "basicAck")
+  static void acknowledgeMessages(
+      @This Object channel, @Argument(0) long tag, @Argument(1) boolean multiple) {
+    ChannelState.getState(channel).settleDeliveries(RabbitOperation.Type.ACK, tag, multiple);
+  }
+
+  @Before(
+      type = {CHANNEL, RECOVERY_CHANNEL},
+      method = "basicNack")
+  static void rejectMessages(
+      @This Object channel,
+      @Argument(0) long tag,
+      @Argument(1) boolean multiple,
+      @Argument(2) boolean requeue) {
+    ChannelState.getState(channel)
+        .settleDeliveries(
+            requeue ? RabbitOperation.Type.REQUEUE : RabbitOperation.Type.REJECT, tag, multiple);
+  }
+
+  @Before(
+      type = {CHANNEL, RECOVERY_CHANNEL},
+      method = "basicReject")
+  static void rejectMessage(
+      @This Object channel, @Argument(0) long tag, @Argument(1) boolean requeue) {
+    rejectMessages(channel, tag, false, requeue);
+  }
+
+  @After(type = CHANNEL, method = "txSelect")
+  static void selectTransactions(@This Object channel) {
+    ChannelState.getState(channel).selectTransactions();
+  }
+
+  @Before(
+      type = CHANNEL,
+      method = {"txCommit", "txRollback"})
+  static void endTransaction(@This Object channel, @MethodName String method) {
+    ChannelState.getState(channel).endTransaction(method.equals("txCommit"));
+  }
+
+  @Before(
+      type = CHANNEL,
+      method = {"basicGet", "basicRecover(Z)"})
+  static void countUnwatched(@MethodName String method) {
+    AgentRuntime.getBackend().countUnwatched("rabbitmq", method);
+  }
+}

@@ -1,0 +1,127 @@
+package io.raceproof.agent.hook.rabbitmq;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Command;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Records one channel's commands, and remembers its unacknowledged deliveries. Thread-safe. */
+final class ChannelState {
+  private static final int MAX_UNACKNOWLEDGED_COUNT = 1024;
+  private static final WeakIdentityMap<Object, ChannelState> STATES = new WeakIdentityMap<>();
+
+  private final long id = ThreadLocalRandom.current().nextLong();
+  private final NavigableMap<Long, RabbitOperation> unacknowledged = new TreeMap<>();
+  private final @Nullable SandboxChannel sandbox =
+      AgentRuntime.getBackend().isReplay() ? new SandboxChannel(id) : null;
+  private @Nullable List<RabbitOperation> transaction;
+
+  static ChannelState getState(Object channel) {
+    return STATES.computeIfAbsent(channel, unused -> new ChannelState());
+  }
+
+  long getId() {
+    return id;
+  }
+
+  /** Runs {@code update} in replay mode only. */
+  void updateSandbox(Consumer<SandboxChannel> update) {
+    if (sandbox != null) {
+      update.accept(sandbox);
+    }
+  }
+
+  synchronized void addUnacknowledged(long deliveryTag, RabbitOperation delivery) {
+    unacknowledged.put(deliveryTag, delivery);
+    if (unacknowledged.size() > MAX_UNACKNOWLEDGED_COUNT) {
+      unacknowledged.pollFirstEntry();
+      AgentRuntime.getBackend()
+          .countUnwatched("rabbitmq", "acknowledgement of a message more than 1024 behind");
+    }
+  }
+
+  /**
+   * With {@code multiple}, a {@code deliveryTag} of 0 stands for all. One ACK is recorded however
+   * many it covers.
+   */
+  void settleDeliveries(RabbitOperation.Type type, long deliveryTag, boolean multiple) {
+    NavigableMap<Long, RabbitOperation> settled;
+    synchronized (this) {
+      long lastTag = multiple && deliveryTag == 0 ? Long.MAX_VALUE : deliveryTag;
+      settled =
+          new TreeMap<>(
+              unacknowledged.subMap(multiple ? Long.MIN_VALUE : lastTag, true, lastTag, true));
+      unacknowledged.keySet().removeAll(settled.keySet());
+    }
+    settled.forEach(
+        (tag, delivery) -> {
+          if (type != RabbitOperation.Type.ACK || tag.equals(settled.lastKey())) {
+            addCommand(delivery.withType(type));
+          }
+        });
+    updateSandbox(channel -> channel.removeDeliveries(settled.keySet()));
+  }
+
+  /** Records {@code operation}, at the commit if the channel is transactional. */
+  void addCommand(RabbitOperation operation) {
+    synchronized (this) {
+      if (transaction != null) {
+        transaction.add(operation);
+        return;
+      }
+    }
+    recordCommand(operation);
+  }
+
+  synchronized void selectTransactions() {
+    transaction = transaction == null ? new ArrayList<>() : transaction;
+  }
+
+  void endTransaction(boolean committed) {
+    List<RabbitOperation> operations = List.of();
+    synchronized (this) {
+      if (transaction != null) {
+        operations = transaction;
+        transaction = new ArrayList<>();
+      }
+    }
+    if (committed) {
+      operations.forEach(ChannelState::recordCommand);
+    }
+  }
+
+  /** These commands have no reply, so the event is complete before the library sends them. */
+  private static void recordCommand(RabbitOperation operation) {
+    Command command = Command.begin(operation.toResource().hashKey());
+    if (command == null) {
+      return;
+    }
+    List<Access> accesses =
+        operation.type() == RabbitOperation.Type.ACK
+            ? List.of()
+            : List.of(
+                new Access(
+                    operation.toResource(),
+                    AccessType.APPEND,
+                    ValueSummary.UNKNOWN,
+                    ValueSummary.UNKNOWN));
+    if (AgentRuntime.getBackend().isReplay()) {
+      Operation pending = operation.toOperation(Completion.PENDING);
+      command.gate(pending, accesses).join();
+      AgentRuntime.getBackend().executeOperation(pending);
+    }
+    command.finish(operation.toOperation(Completion.REPLIED), accesses, operation.listLinks());
+  }
+}

@@ -1,0 +1,82 @@
+package io.raceproof.agent.hook.rabbitmq;
+
+import com.rabbitmq.client.AMQP;
+import com.rabbitmq.client.LongString;
+import com.rabbitmq.client.impl.AMQImpl;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.rabbitmq.RabbitMessage;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the client library's messages and recorded ones. */
+final class Messages {
+  /** The names that the broker and Spring generate, which differ in every process. */
+  private static final Pattern GENERATED_NAME =
+      Pattern.compile(
+          "(?<=\\.gen-|\\.anonymous\\.|amq\\.rabbitmq\\.reply-to\\.).+|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  private Messages() {}
+
+  static String generalizeQueue(String queue) {
+    return queue.isEmpty() ? "amq.gen-{}" : GENERATED_NAME.matcher(queue).replaceAll("{}");
+  }
+
+  /** Returns a redacted copy. */
+  static RabbitMessage copyMessage(
+      String exchange,
+      String routingKey,
+      AMQP.@Nullable BasicProperties properties,
+      byte @Nullable [] body)
+      throws IOException {
+    Redactor redactor = AgentRuntime.getRedactor();
+    AMQP.BasicProperties redacted = properties == null ? new AMQP.BasicProperties() : properties;
+    if (redacted.getHeaders() != null) {
+      redacted = redacted.builder().headers(redactTable(redacted.getHeaders())).build();
+    }
+    return new RabbitMessage(
+        exchange,
+        redactor.redactText(routingKey),
+        Bytes.wrap(redacted.toFrame(0, 0).getPayload()),
+        body == null ? Bytes.EMPTY : Bytes.wrap(redactor.redactValue(body.clone())));
+  }
+
+  static AMQP.BasicProperties decodeProperties(RabbitMessage message) throws IOException {
+    return (AMQP.BasicProperties)
+        AMQImpl.readContentHeaderFrom(
+            new DataInputStream(new ByteArrayInputStream(message.properties().unwrap())));
+  }
+
+  private static Map<String, Object> redactTable(Map<?, ?> table) {
+    Map<String, Object> redacted = new LinkedHashMap<>();
+    table.forEach(
+        (name, value) ->
+            redacted.put(
+                name.toString(), redactField(name.toString().toLowerCase(Locale.ROOT), value)));
+    return redacted;
+  }
+
+  private static Object redactField(String name, Object value) {
+    if (value instanceof Map<?, ?> table) {
+      return redactTable(table);
+    } else if (value instanceof Object[] elements) {
+      return redactField(name, Arrays.asList(elements));
+    } else if (value instanceof List<?> elements) {
+      return elements.stream().map(element -> redactField(name, element)).toList();
+    } else if (value instanceof byte[] bytes) {
+      return AgentRuntime.getRedactor().redactBinaryHeader(name, bytes);
+    } else if (value instanceof String || value instanceof LongString) {
+      return AgentRuntime.getRedactor().redactHeader(name, value.toString());
+    }
+    return value;
+  }
+}

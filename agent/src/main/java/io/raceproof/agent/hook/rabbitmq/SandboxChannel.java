@@ -1,0 +1,131 @@
+package io.raceproof.agent.hook.rabbitmq;
+
+import com.rabbitmq.client.Envelope;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Command;
+import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.rabbitmq.RabbitMessage;
+import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Delivers messages to one channel's consumers in replay mode. Its thread waits at a poll gate
+ * whenever no handler runs and some consumer is below its prefetch count. Thread-safe.
+ */
+final class SandboxChannel {
+  private final long channelId;
+  private final Map<String, TracedConsumer> consumersByTag = new LinkedHashMap<>();
+  private final Map<Long, String> consumerTagsByDelivery = new HashMap<>();
+  private int prefetchCount;
+  private long lastDeliveryTag;
+  private boolean handlerRunning;
+  private boolean started;
+
+  SandboxChannel(long channelId) {
+    this.channelId = channelId;
+  }
+
+  synchronized void setPrefetchCount(int count) {
+    prefetchCount = count;
+  }
+
+  synchronized void addConsumer(String tag, TracedConsumer consumer) {
+    consumersByTag.put(tag, consumer);
+    notifyAll();
+    if (!started) {
+      started = true;
+      Thread thread = new Thread(this::deliverMessages, "raceproof-rabbitmq");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  synchronized void removeConsumer(String tag) {
+    consumersByTag.remove(tag);
+  }
+
+  synchronized void removeDeliveries(Set<Long> deliveryTags) {
+    consumerTagsByDelivery.keySet().removeAll(deliveryTags);
+    notifyAll();
+  }
+
+  synchronized void endHandler() {
+    handlerRunning = false;
+    notifyAll();
+  }
+
+  private void deliverMessages() {
+    try {
+      while (true) {
+        Map<String, TracedConsumer> ready = awaitReadyConsumers();
+        List<String> queues = ready.values().stream().map(TracedConsumer::getQueue).toList();
+        Operation poll =
+            new RabbitOperation(RabbitOperation.Type.POLL, channelId, queues, RabbitMessage.NONE)
+                .toOperation(Completion.PENDING);
+        Command.gatePoll(poll, List.of()).join();
+        Operation reply = AgentRuntime.getBackend().executeOperation(poll);
+        if (reply != null) {
+          RabbitOperation delivery = RabbitOperation.fromOperation(reply);
+          Map.Entry<String, TracedConsumer> consumer =
+              List.copyOf(ready.entrySet()).get(queues.indexOf(delivery.queues().get(0)));
+          deliverMessage(consumer.getKey(), consumer.getValue(), delivery);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized Map<String, TracedConsumer> awaitReadyConsumers()
+      throws InterruptedException {
+    while (true) {
+      Map<String, TracedConsumer> ready = new LinkedHashMap<>(consumersByTag);
+      ready
+          .keySet()
+          .removeIf(
+              tag ->
+                  prefetchCount > 0
+                      && Collections.frequency(consumerTagsByDelivery.values(), tag)
+                          >= prefetchCount);
+      if (!handlerRunning && !ready.isEmpty()) {
+        return ready;
+      }
+      wait();
+    }
+  }
+
+  private void deliverMessage(
+      String consumerTag, TracedConsumer consumer, RabbitOperation delivery) {
+    long deliveryTag;
+    synchronized (this) {
+      handlerRunning = true;
+      deliveryTag = ++lastDeliveryTag;
+      if (!consumer.isAutoAck()) {
+        consumerTagsByDelivery.put(deliveryTag, consumerTag);
+      }
+    }
+    RabbitMessage message = delivery.message();
+    Envelope envelope =
+        new Envelope(
+            deliveryTag,
+            delivery.type() == RabbitOperation.Type.REDELIVERY,
+            message.exchange(),
+            message.routingKey());
+    try {
+      consumer.handleDelivery(
+          consumerTag, envelope, Messages.decodeProperties(message), message.body().unwrap());
+    } catch (IOException | RuntimeException failure) {
+      // The library would close the channel, but later runs need it.
+      AgentLog.logFailure("a RabbitMQ consumer failed", failure);
+      removeDeliveries(Set.of(deliveryTag));
+    }
+  }
+}

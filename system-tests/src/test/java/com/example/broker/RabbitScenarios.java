@@ -1,0 +1,96 @@
+package com.example.broker;
+
+import com.rabbitmq.client.AMQP;
+import com.rabbitmq.client.Channel;
+import com.rabbitmq.client.Connection;
+import com.rabbitmq.client.ConnectionFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * The scenarios on RabbitMQ, with one queue for each. The arguments are the ports of RabbitMQ,
+ * Redis and this service.
+ */
+public final class RabbitScenarios {
+  public static final List<String> BUGS = List.of("spread", "pooled", "premature", "shared");
+  public static final List<String> TWINS = List.of("ordered", "retried", "transacted", "single");
+  private static final String EXCHANGE = "events";
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final ScenarioService service;
+  private final Connection connection;
+
+  private RabbitScenarios(Connection connection, ScenarioService service) {
+    this.connection = connection;
+    this.service = service;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    ConnectionFactory factory = new ConnectionFactory();
+    factory.setHost("127.0.0.1");
+    factory.setPort(Integer.parseInt(arguments[0]));
+    new RabbitScenarios(
+            factory.newConnection(), new ScenarioService(Integer.parseInt(arguments[1])))
+        .startService(Integer.parseInt(arguments[2]));
+  }
+
+  private void startService(int port) throws IOException {
+    for (List<String> queues : List.of(BUGS, TWINS, List.of("spread", "shared"))) {
+      for (String queue : queues) {
+        startConsumer(queue);
+      }
+    }
+    ScenarioService.startServer(port, this::runScenario);
+  }
+
+  private void runScenario(String scenario, String key) throws Exception {
+    try (Channel channel = connection.createChannel()) {
+      if (scenario.equals("transacted")) {
+        channel.txSelect();
+      } else {
+        channel.confirmSelect();
+      }
+      for (String value : ScenarioService.listValues(scenario)) {
+        AMQP.BasicProperties properties =
+            new AMQP.BasicProperties.Builder().headers(Map.of("key", key)).build();
+        channel.basicPublish(
+            EXCHANGE, scenario, properties, (key + "=" + value).getBytes(StandardCharsets.UTF_8));
+      }
+      service.writeAfterPublish(scenario, key);
+      if (scenario.equals("transacted")) {
+        channel.txCommit();
+      } else {
+        channel.waitForConfirmsOrDie(60_000);
+      }
+    }
+  }
+
+  private void startConsumer(String queue) throws IOException {
+    Channel channel = connection.createChannel();
+    channel.exchangeDeclare(EXCHANGE, "direct");
+    channel.queueDeclare(queue, true, false, false, null);
+    channel.queueBind(queue, EXCHANGE, queue);
+    channel.basicQos(1);
+    boolean pooled = queue.equals("pooled");
+    channel.basicConsume(
+        queue,
+        pooled,
+        (tag, delivery) -> {
+          String key = delivery.getProperties().getHeaders().get("key").toString();
+          String value =
+              new String(delivery.getBody(), StandardCharsets.UTF_8).substring(key.length() + 1);
+          if (pooled) {
+            threads.execute(() -> service.handleMessage(queue, key, value));
+          } else if (service.handleMessage(queue, key, value)) {
+            channel.basicAck(delivery.getEnvelope().getDeliveryTag(), false);
+          } else {
+            channel.basicNack(delivery.getEnvelope().getDeliveryTag(), false, true);
+          }
+        },
+        tag -> {});
+  }
+}

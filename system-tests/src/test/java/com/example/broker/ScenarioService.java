@@ -1,0 +1,70 @@
+package com.example.broker;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import redis.clients.jedis.Jedis;
+
+/**
+ * What the scenarios do on any broker. {@code POST /SCENARIO/ID} runs one on the Redis key {@code
+ * SCENARIO:ID}.
+ */
+record ScenarioService(int redisPort) {
+  private static final List<String> INVOICE_SCENARIOS =
+      List.of("premature", "retried", "transacted");
+
+  interface Publisher {
+    void runScenario(String scenario, String key) throws Exception;
+  }
+
+  static void startServer(int port, Publisher publisher) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String[] path = exchange.getRequestURI().getPath().split("/", -1);
+            publisher.runScenario(path[1], path[1] + ":" + path[2]);
+            exchange.sendResponseHeaders(204, -1);
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+    server.start();
+  }
+
+  static List<String> listValues(String scenario) {
+    return INVOICE_SCENARIOS.contains(scenario) ? List.of("CREATED") : List.of("170", "250");
+  }
+
+  void writeAfterPublish(String scenario, String key) {
+    if (INVOICE_SCENARIOS.contains(scenario)) {
+      try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+        redis.set(key, "170");
+      }
+    }
+  }
+
+  /** Returns false if the message must be delivered again. */
+  boolean handleMessage(String scenario, String key, String value) {
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      if (INVOICE_SCENARIOS.contains(scenario)) {
+        String amount = redis.get(key);
+        if (amount == null) {
+          return !scenario.equals("retried");
+        }
+        redis.set(key + ":invoice", amount);
+      } else if (scenario.equals("shared") || scenario.equals("single")) {
+        long balance = Long.parseLong(Objects.requireNonNullElse(redis.get(key), "0"));
+        redis.set(key, Long.toString(balance + Long.parseLong(value)));
+      } else {
+        redis.set(key, value);
+      }
+    }
+    return true;
+  }
+}
