@@ -1,5 +1,6 @@
 package io.raceproof.collector;
 
+import io.raceproof.collector.io.DataTls;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -9,19 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param emitterToken empty to accept any emitter
  * @param peerToken empty to accept any peer
- * @param tlsContext holds this node's key and trusts its peers' certificates; null for plain TCP
+ * @param tls holds this node's key and trusts its peers' certificates; null for plain TCP
  */
 public record DataPort(
     InetSocketAddress bindAddress,
     String emitterToken,
     String peerToken,
-    @Nullable SSLContext tlsContext) {
+    @Nullable DataTls tls) {
   public DataPort {
     if (bindAddress.isUnresolved()) {
       throw new IllegalArgumentException("bindAddress " + bindAddress + " does not resolve");
     }
     if (!bindAddress.getAddress().isLoopbackAddress()
-        && (emitterToken.isEmpty() || peerToken.isEmpty() || tlsContext == null)) {
+        && (emitterToken.isEmpty() || peerToken.isEmpty() || tls == null)) {
       throw new IllegalArgumentException(
           "bindAddress "
               + bindAddress

@@ -1,10 +1,11 @@
 package io.raceproof.benchmarks.ingest;
 
+import io.raceproof.collector.io.DataTls;
 import io.netty.buffer.ByteBuf;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Origin;
 import java.net.InetSocketAddress;
-import javax.net.ssl.SSLContext;
+import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /** A running system that stores batches sent as length-prefixed frames. Thread-safe. */
@@ -21,7 +22,7 @@ interface BatchTarget {
   /** Returns where an emitter connects after {@code failureCount} lost connections. */
   InetSocketAddress getAddress(int emitterIndex, int failureCount);
 
-  default @Nullable SSLContext findTlsContext() {
+  default @Nullable SslContext findTlsContext() {
     return null;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.ingest;
 
+import io.raceproof.collector.io.DataTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,7 +22,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
+import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,11 +95,11 @@ final class GeneratedEmitter {
               Channel opened = future.channel();
               opened.closeFuture().addListener(closed -> handleDisconnect());
               if (future.isSuccess()) {
-                SSLContext tlsContext = run.target.findTlsContext();
+                SslContext tlsContext = run.target.findTlsContext();
                 if (tlsContext != null) {
                   opened
                       .pipeline()
-                      .addFirst(SocketPeerNetwork.createClientTls(tlsContext, address));
+                      .addFirst(DataTls.createClientHandler(tlsContext, opened, address));
                 }
                 ByteBuf hello = opened.alloc().directBuffer();
                 run.target.writeHello(hello, origin, run.startMicros);

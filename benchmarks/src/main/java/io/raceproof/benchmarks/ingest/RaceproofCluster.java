@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.ingest;
 
+import io.raceproof.collector.io.DataTls;
 import io.netty.buffer.ByteBuf;
 import io.raceproof.collector.io.Addresses;
 import io.raceproof.emitter.EmitterSettings;
@@ -25,7 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
+import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /** A Raceproof cluster without sandbox workers, as its emitters and its API see it. Thread-safe. */
@@ -35,7 +36,7 @@ final class RaceproofCluster implements BatchTarget {
   private final List<String> controllerUrls;
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final @Nullable Credentials credentials;
-  private final @Nullable SSLContext tlsContext;
+  private final @Nullable SslContext tlsContext;
   private final String emitterToken;
   private final NodeClient reader;
   private final List<ProcessHandle> collectorProcesses = new ArrayList<>();
@@ -48,7 +49,7 @@ final class RaceproofCluster implements BatchTarget {
       addresses.add(Addresses.resolveAddress(address));
     }
     this.credentials = credentials;
-    tlsContext = credentials == null ? null : credentials.createClientContext();
+    tlsContext = credentials == null ? null : DataTls.createClientContext(credentials.loadTrustManagers());
     emitterToken = credentials == null ? "" : credentials.readToken(TokenKind.EMITTER);
     reader = new NodeClient(credentials, TokenKind.READER);
   }
@@ -115,7 +116,7 @@ final class RaceproofCluster implements BatchTarget {
   }
 
   @Override
-  public @Nullable SSLContext findTlsContext() {
+  public @Nullable SslContext findTlsContext() {
     return tlsContext;
   }
 

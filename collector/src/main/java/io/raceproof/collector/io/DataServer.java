@@ -42,11 +42,8 @@ public final class DataServer {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    if (port.tlsContext() != null) {
-                      SSLEngine engine = port.tlsContext().createSSLEngine();
-                      engine.setUseClientMode(false);
-                      channel.pipeline().addLast(new SslHandler(engine));
-                    }
+                    DataTls tls = port.tls();
+if (tls != null) { channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));}
                     channel
                         .pipeline()
                         .addLast(

@@ -64,19 +64,6 @@ public final class SocketPeerNetwork implements PeerNetwork {
     this.resolver = resolver;
   }
 
-  /**
-   * Returns a TLS handler that verifies the server's certificate for the host name of {@code
-   * address}.
-   */
-  public static SslHandler createClientTls(SSLContext context, InetSocketAddress address) {
-    SSLEngine engine = context.createSSLEngine(address.getHostString(), address.getPort());
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
-  }
-
   @Override
   public void sendMessage(Member receiver, PeerMessage message) {
     links
@@ -145,9 +132,9 @@ public final class SocketPeerNetwork implements PeerNetwork {
     }
 
     void startSending(Channel connected, InetSocketAddress address) {
-      SSLContext tlsContext = options.dataPort().tlsContext();
-      if (tlsContext != null) {
-        connected.pipeline().addFirst(createClientTls(tlsContext, address));
+      DataTls tls = options.dataPort().tls();
+      if (tls != null) {
+        connected.pipeline().addFirst(DataTls.createClientHandler(tls.client(), connected, address));
       }
       head.clear();
       new PeerHello(options.member(), receiver.incarnation(), options.dataPort().peerToken())

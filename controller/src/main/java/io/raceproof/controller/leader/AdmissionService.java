@@ -34,6 +34,13 @@ final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
   private static final Duration EXCLUSIVE_PERIOD = Duration.ofSeconds(5);
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * Assemblies that queue for longer than {@link #EXCLUSIVE_PERIOD} are repeated by every collector,
+   * and delay new anomalies. Those are exempt from this limit.
+   */
+  private static final int MAX_RECENT_RESERVATIONS = 64;
+
   private static final long MAX_RETRY_MILLIS = 30_000;
   private static final OfferDecision ACCEPTED = new OfferDecision(true, 100);
   private static final OfferDecision DEFERRED = new OfferDecision(false, 1000);
@@ -131,7 +138,7 @@ final class AdmissionService implements CandidateSink {
       decision = decideReplay(state.getJobs(), history, witness, slotCount);
     } else {
       decision =
-          history.shouldShowIncomplete(witness, now) && reservations.size() < JobTable.MAX_JOBS / 8
+          history.shouldShowIncomplete(witness, now) && canStartAssembly()
               ? ACCEPTED
               : DEFERRED;
     }
@@ -164,13 +171,18 @@ final class AdmissionService implements CandidateSink {
             .count();
     if (jobCount < getQueueLimit(priority, slotCount)
         && samePriorityCount < MAX_JOBS_PER_SIGNATURE) {
-      return ACCEPTED;
+      return priority == Priority.NEW_ANOMALY || canStartAssembly() ? ACCEPTED : DEFERRED;
     }
     if (priority == Priority.NEW_ANOMALY || priority == Priority.NEW_CLASS) {
       shedCount++;
       return DEFERRED;
     }
     return RESAMPLE_DEFERRED;
+  }
+
+  private boolean canStartAssembly() {
+    Instant cutoff = access.getTime().minus(EXCLUSIVE_PERIOD);
+    return reservations.values().stream().filter(reservation -> reservation.acceptedAt().isAfter(cutoff)).count() < MAX_RECENT_RESERVATIONS;
   }
 
   /** Lower priorities stop earlier, which reserves queue capacity for the higher ones. */

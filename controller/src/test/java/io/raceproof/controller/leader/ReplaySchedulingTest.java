@@ -55,6 +55,19 @@ class ReplaySchedulingTest {
   }
 
   @Test
+  void onlyNewAnomaliesPassTheLimitOnAssemblies() throws IOException {
+    for (int signature = 1; signature <= 64; signature++) {
+      assertThat(leader.offerWitness(createWitness(signature, 1, Anomaly.NONE)).accepted()).isTrue();
+    }
+    Witness deferred = createWitness(65, 1, Anomaly.NONE);
+    assertThat(leader.offerWitness(deferred).accepted()).isFalse();
+    assertThat(leader.offerWitness(createAnomaly(66)).accepted()).isTrue();
+
+    leader.advanceSeconds(5);
+    assertThat(leader.offerWitness(deferred).accepted()).isTrue();
+  }
+
+  @Test
   void largeJobsLeaveSlotsForSmallJobsAndNewAnomalies() throws IOException {
     submitLargeCandidate(createWitness(1, 1, Anomaly.NONE));
     Witness waiting = createWitness(2, 1, Anomaly.NONE);

@@ -1,5 +1,6 @@
 package io.raceproof.server.node;
 
+import io.raceproof.collector.io.DataTls;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
@@ -146,8 +147,7 @@ public final class Node implements AutoCloseable {
             : new DataPort(
                 address,
                 credentials.readToken(TokenKind.EMITTER),
-                credentials.readToken(TokenKind.PEER),
-                credentials.createNodeContext());
+                credentials.readToken(TokenKind.PEER), DataTls.create(credentials.loadKeyManagers(), credentials.loadTrustManagers()));
     components.push(
         Collector.start(
             new CollectorOptions(

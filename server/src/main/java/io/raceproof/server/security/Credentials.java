@@ -50,6 +50,10 @@ public record Credentials(Path directory) {
 
   /** Returns a context that also presents the nodes' certificate. */
   public SSLContext createNodeContext() {
+    return createContext(loadKeyManagers().getKeyManagers());
+  }
+
+  public KeyManagerFactory loadKeyManagers() {
     Path file = directory.resolve(NODE_KEY_STORE_FILE);
     try {
       KeyManagerFactory factory =
@@ -57,13 +61,13 @@ public record Credentials(Path directory) {
       factory.init(
           KeyStore.getInstance(file.toFile(), KEY_STORE_PASSWORD.toCharArray()),
           KEY_STORE_PASSWORD.toCharArray());
-      return createContext(factory.getKeyManagers());
+      return factory;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot load the key store " + file + ": " + e, e);
     }
   }
 
-  private SSLContext createContext(KeyManager[] keyManagers) {
+  public TrustManagerFactory loadTrustManagers() {
     Path file = directory.resolve(CA_CERTIFICATE_FILE);
     try (InputStream input = Files.newInputStream(file)) {
       KeyStore trusted = KeyStore.getInstance("PKCS12");
@@ -75,11 +79,19 @@ public record Credentials(Path directory) {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keyManagers, factory.getTrustManagers(), null);
-      return context;
+return factory;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot load the certificate " + file + ": " + e, e);
+    }
+  }
+
+  private SSLContext createContext(KeyManager[] keyManagers) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keyManagers, loadTrustManagers().getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot use the credentials in " + directory + ": " + e, e);
     }
   }
 }
