@@ -2,7 +2,6 @@ package io.raceproof.collector;
 
 import io.raceproof.collector.io.DataTls;
 import java.net.InetSocketAddress;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls holds this node's key and trusts its peers' certificates; null for plain TCP
  */
 public record DataPort(
-    InetSocketAddress bindAddress,
-    String emitterToken,
-    String peerToken,
-    @Nullable DataTls tls) {
+    InetSocketAddress bindAddress, String emitterToken, String peerToken, @Nullable DataTls tls) {
   public DataPort {
     if (bindAddress.isUnresolved()) {
       throw new IllegalArgumentException("bindAddress " + bindAddress + " does not resolve");

@@ -1,11 +1,10 @@
 package io.raceproof.benchmarks.ingest;
 
-import io.raceproof.collector.io.DataTls;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.SslContext;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Origin;
 import java.net.InetSocketAddress;
-import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /** A running system that stores batches sent as length-prefixed frames. Thread-safe. */

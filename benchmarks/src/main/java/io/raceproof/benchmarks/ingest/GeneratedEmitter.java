@@ -1,6 +1,5 @@
 package io.raceproof.benchmarks.ingest;
 
-import io.raceproof.collector.io.DataTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -8,9 +7,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.collector.io.DataTls;
 import io.raceproof.collector.io.FrameReader;
-import io.raceproof.collector.io.SocketPeerNetwork;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /**

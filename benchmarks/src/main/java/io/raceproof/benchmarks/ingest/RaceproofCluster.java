@@ -1,8 +1,9 @@
 package io.raceproof.benchmarks.ingest;
 
-import io.raceproof.collector.io.DataTls;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.SslContext;
 import io.raceproof.collector.io.Addresses;
+import io.raceproof.collector.io.DataTls;
 import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.ByteReader;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
 /** A Raceproof cluster without sandbox workers, as its emitters and its API see it. Thread-safe. */
@@ -49,7 +49,8 @@ final class RaceproofCluster implements BatchTarget {
       addresses.add(Addresses.resolveAddress(address));
     }
     this.credentials = credentials;
-    tlsContext = credentials == null ? null : DataTls.createClientContext(credentials.loadTrustManagers());
+    tlsContext =
+        credentials == null ? null : DataTls.createClientContext(credentials.loadTrustManagers());
     emitterToken = credentials == null ? "" : credentials.readToken(TokenKind.EMITTER);
     reader = new NodeClient(credentials, TokenKind.READER);
   }

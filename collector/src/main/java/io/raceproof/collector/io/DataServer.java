@@ -7,13 +7,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
 import io.raceproof.collector.node.CollectorNode;
 import java.io.IOException;
-import javax.net.ssl.SSLEngine;
 
 /** Accepts emitters and peers on the data port. The port closes with its event loop. */
 public final class DataServer {
@@ -43,7 +41,9 @@ public final class DataServer {
                   @Override
                   protected void initChannel(SocketChannel channel) {
                     DataTls tls = port.tls();
-if (tls != null) { channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));}
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
+                    }
                     channel
                         .pipeline()
                         .addLast(

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.peer.PeerCodec;
 import io.raceproof.collector.peer.PeerMessage;
@@ -25,9 +24,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,7 +130,9 @@ public final class SocketPeerNetwork implements PeerNetwork {
     void startSending(Channel connected, InetSocketAddress address) {
       DataTls tls = options.dataPort().tls();
       if (tls != null) {
-        connected.pipeline().addFirst(DataTls.createClientHandler(tls.client(), connected, address));
+        connected
+            .pipeline()
+            .addFirst(DataTls.createClientHandler(tls.client(), connected, address));
       }
       head.clear();
       new PeerHello(options.member(), receiver.incarnation(), options.dataPort().peerToken())

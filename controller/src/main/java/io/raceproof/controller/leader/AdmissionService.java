@@ -36,8 +36,8 @@ final class AdmissionService implements CandidateSink {
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(20);
 
   /**
-   * Assemblies that queue for longer than {@link #EXCLUSIVE_PERIOD} are repeated by every collector,
-   * and delay new anomalies. Those are exempt from this limit.
+   * Assemblies that queue for longer than {@link #EXCLUSIVE_PERIOD} are repeated by every
+   * collector, and delay new anomalies. Those are exempt from this limit.
    */
   private static final int MAX_RECENT_RESERVATIONS = 64;
 
@@ -138,9 +138,7 @@ final class AdmissionService implements CandidateSink {
       decision = decideReplay(state.getJobs(), history, witness, slotCount);
     } else {
       decision =
-          history.shouldShowIncomplete(witness, now) && canStartAssembly()
-              ? ACCEPTED
-              : DEFERRED;
+          history.shouldShowIncomplete(witness, now) && canStartAssembly() ? ACCEPTED : DEFERRED;
     }
     if (decision.accepted()) {
       reservations.put(key, new Reservation(witness, now));
@@ -182,7 +180,10 @@ final class AdmissionService implements CandidateSink {
 
   private boolean canStartAssembly() {
     Instant cutoff = access.getTime().minus(EXCLUSIVE_PERIOD);
-    return reservations.values().stream().filter(reservation -> reservation.acceptedAt().isAfter(cutoff)).count() < MAX_RECENT_RESERVATIONS;
+    return reservations.values().stream()
+            .filter(reservation -> reservation.acceptedAt().isAfter(cutoff))
+            .count()
+        < MAX_RECENT_RESERVATIONS;
   }
 
   /** Lower priorities stop earlier, which reserves queue capacity for the higher ones. */

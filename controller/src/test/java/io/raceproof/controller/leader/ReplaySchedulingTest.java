@@ -57,7 +57,8 @@ class ReplaySchedulingTest {
   @Test
   void onlyNewAnomaliesPassTheLimitOnAssemblies() throws IOException {
     for (int signature = 1; signature <= 64; signature++) {
-      assertThat(leader.offerWitness(createWitness(signature, 1, Anomaly.NONE)).accepted()).isTrue();
+      assertThat(leader.offerWitness(createWitness(signature, 1, Anomaly.NONE)).accepted())
+          .isTrue();
     }
     Witness deferred = createWitness(65, 1, Anomaly.NONE);
     assertThat(leader.offerWitness(deferred).accepted()).isFalse();

@@ -1,9 +1,9 @@
 package io.raceproof.server.node;
 
-import io.raceproof.collector.io.DataTls;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
+import io.raceproof.collector.io.DataTls;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.CandidateSink;
@@ -147,7 +147,8 @@ public final class Node implements AutoCloseable {
             : new DataPort(
                 address,
                 credentials.readToken(TokenKind.EMITTER),
-                credentials.readToken(TokenKind.PEER), DataTls.create(credentials.loadKeyManagers(), credentials.loadTrustManagers()));
+                credentials.readToken(TokenKind.PEER),
+                DataTls.create(credentials.loadKeyManagers(), credentials.loadTrustManagers()));
     components.push(
         Collector.start(
             new CollectorOptions(

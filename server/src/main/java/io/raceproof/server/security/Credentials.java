@@ -79,7 +79,7 @@ public record Credentials(Path directory) {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trusted);
-return factory;
+      return factory;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot load the certificate " + file + ": " + e, e);
     }
@@ -91,7 +91,8 @@ return factory;
       context.init(keyManagers, loadTrustManagers().getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("cannot use the credentials in " + directory + ": " + e, e);
+      throw new IllegalArgumentException(
+          "cannot use the credentials in " + directory + ": " + e, e);
     }
   }
 }
