@@ -25,6 +25,13 @@ interface BatchTarget {
     return null;
   }
 
+  /**
+   * Whether a run fails unless every batch is acknowledged. Otherwise it reports the rate reached.
+   */
+  default boolean mustStoreEveryBatch() {
+    return true;
+  }
+
   default void writeHello(ByteBuf output, Origin origin, long startMicros) {}
 
   void writeBatch(ByteBuf output, int emitterIndex, long sequence, Bytes batch);

@@ -39,7 +39,7 @@ final class KafkaCluster implements BatchTarget {
   /** The last version that names topics instead of their ids. */
   private static final short PRODUCE_VERSION = 12;
 
-  /** The defaults are the cheapest that journal/collector-performance.md found. */
+  /** See journal/collector-performance.md for the settings that were tried. */
   static final class Options {
     @Option(
         names = "--kafka-partitions",
@@ -118,6 +118,11 @@ final class KafkaCluster implements BatchTarget {
   public InetSocketAddress getAddress(int emitterIndex, int failureCount) {
     return new InetSocketAddress(
         InetAddress.getLoopbackAddress(), basePort + 1 + emitterIndex % brokerCount);
+  }
+
+  @Override
+  public boolean mustStoreEveryBatch() {
+    return false;
   }
 
   @Override

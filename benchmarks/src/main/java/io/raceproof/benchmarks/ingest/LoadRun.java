@@ -85,7 +85,8 @@ final class LoadRun {
         new GeneratedEmitter(this, loops.next(), index, cycles.get(index)).startSending();
       }
       Measurement measurement = measureInterval(servers, onMeasuredSecond);
-      if (!Polling.waitUntil(DRAIN_TIMEOUT, () -> unacknowledgedBatchCount.get() == 0)) {
+      if (target.mustStoreEveryBatch()
+          && !Polling.waitUntil(DRAIN_TIMEOUT, () -> unacknowledgedBatchCount.get() == 0)) {
         throw new IOException(
             unacknowledgedBatchCount
                 + " batches were not acknowledged within "
