@@ -13,7 +13,7 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.UnifiedJedis;
 
-/** The real service of the fault test: {@code /OPERATION/KEY/AMOUNT} on balances in Redis. */
+/** The real service of the fault test: {@code /OPERATION/NAME/AMOUNT} on balances in Redis. */
 public final class AccountService {
   /** Longer than a batch interval, so that one request's events span several batches. */
   private static final long PROCESSING_MILLIS = 400;
@@ -38,10 +38,19 @@ public final class AccountService {
     server.start();
   }
 
+  /** The name is no word of its own in the key, so Raceproof does not take it for an id. */
+  public static String formatKey(String name) {
+    return "account:" + name + "balance";
+  }
+
+  public static String parseName(String key) {
+    return key.replaceAll("^account:|balance$", "");
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String[] segments = exchange.getRequestURI().getPath().split("/", -1);
-      String key = segments[2];
+      String key = formatKey(segments[2]);
       long balance =
           switch (segments[1]) {
             case "rewrite" -> depositByRewrite(key, Long.parseLong(segments[3]));

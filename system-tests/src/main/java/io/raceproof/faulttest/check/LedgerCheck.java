@@ -2,7 +2,6 @@ package io.raceproof.faulttest.check;
 
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
-import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.status.EmitterStatus;
@@ -173,17 +172,16 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
             .mapToLong(batch -> batch.header().eventCount())
             .sum();
     // An emitter also reports the batches that the proxy acknowledged and has not forwarded yet.
-    long createdCount =
+    long sentCount =
         batches.stream()
-            .map(History.SentBatch::header)
-            .filter(header -> header.createdMicros() <= sample.micros())
-            .mapToLong(BatchHeader::eventCount)
+            .filter(batch -> batch.sentMicros() <= sample.micros())
+            .mapToLong(batch -> batch.header().eventCount())
             .sum();
     if (counts.emitted()
             != counts.acknowledged() + counts.buffered() + counts.sampledOut() + counts.dropped()
         || counts.acknowledged() != counts.analyzed() + counts.pending()
         || counts.analyzed() > forwardedCount
-        || counts.acknowledged() > Math.max(createdCount, forwardedCount)
+        || counts.acknowledged() > sentCount
         || counts.toMap().values().stream().anyMatch(count -> count < 0)) {
       violations.accept(
           Violation.Rule.LEDGER_BALANCES.createViolation(
@@ -193,7 +191,7 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
                   + " at "
                   + index.describeTime(sample.micros())
                   + ", when "
-                  + createdCount
+                  + sentCount
                   + " events were sent and "
                   + forwardedCount
                   + " forwarded"));

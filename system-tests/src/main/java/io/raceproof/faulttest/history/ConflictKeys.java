@@ -1,5 +1,6 @@
 package io.raceproof.faulttest.history;
 
+import com.example.accounts.AccountService;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Finding;
@@ -20,7 +21,7 @@ public final class ConflictKeys {
   /** The path of a conflict's third request. */
   public static final String READ_PATH = "/read/";
 
-  private static final Pattern KEY = Pattern.compile("probe:\\d+|account:[g-z]+");
+  private static final Pattern KEY = Pattern.compile("probe:\\d+|account:[a-z]+");
 
   private ConflictKeys() {}
 
@@ -32,10 +33,11 @@ public final class ConflictKeys {
    * The name has only non-hexadecimal letters, so each key is its own key pattern and root cause.
    */
   public static String formatAccountKey(int index) {
-    return Integer.toString(index)
-        .chars()
-        .mapToObj(digit -> Character.toString(digit - '0' + 'g'))
-        .collect(Collectors.joining("", "account:", ""));
+    return AccountService.formatKey(
+        Integer.toString(index)
+            .chars()
+            .mapToObj(digit -> Character.toString(digit - '0' + 'g'))
+            .collect(Collectors.joining()));
   }
 
   /** Streams the accesses of {@code event} that are part of a conflict. */

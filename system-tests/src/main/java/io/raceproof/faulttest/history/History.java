@@ -61,6 +61,7 @@ public record History(
       int byteCount,
       List<SecondCount> counts,
       List<KeyAccess> accesses,
+      long sentMicros,
       long forwardedMicros,
       long acknowledgedMicros) {
     public boolean isAcknowledged() {
@@ -87,6 +88,7 @@ public record History(
           byteCount,
           counts,
           accesses,
+          sentMicros,
           Math.min(forwardedMicros, forwarded),
           Math.min(acknowledgedMicros, acknowledged));
     }

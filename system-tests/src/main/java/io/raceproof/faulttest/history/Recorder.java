@@ -65,6 +65,7 @@ public final class Recorder {
             batch.bytes().length(),
             streamCounts(counts).toList(),
             accesses,
+            Micros.readClock(),
             Long.MAX_VALUE,
             Long.MAX_VALUE);
     synchronized (this) {

@@ -139,19 +139,20 @@ public final class RaceDriver implements AutoCloseable {
   private History.Conflict sendDeposits(
       History.Conflict.Kind intendedKind, String key, Duration deadline) throws IOException {
     String operation = intendedKind == History.Conflict.Kind.CORRECT ? "increment" : "rewrite";
-    long initialBalance = sendRequest(2, ConflictKeys.AUDIT_PATH + key).join();
+    String name = AccountService.parseName(key);
+    long initialBalance = sendRequest(2, ConflictKeys.AUDIT_PATH + name).join();
     long startMicros = Micros.readClock();
     List<CompletableFuture<Long>> deposits =
         List.of(
-            sendRequest(0, "/" + operation + "/" + key + "/30"),
-            sendRequest(1, "/" + operation + "/" + key + "/45"));
+            sendRequest(0, "/" + operation + "/" + name + "/30"),
+            sendRequest(1, "/" + operation + "/" + name + "/45"));
     Polling.sleepMillis(200);
-    sendRequest(2, ConflictKeys.READ_PATH + key).join();
+    sendRequest(2, ConflictKeys.READ_PATH + name).join();
     deposits.forEach(CompletableFuture::join);
     long endMicros = Micros.readClock();
     History.Conflict.Kind kind =
         intendedKind == History.Conflict.Kind.HARMFUL
-                && sendRequest(2, ConflictKeys.AUDIT_PATH + key).join() == initialBalance + 75
+                && sendRequest(2, ConflictKeys.AUDIT_PATH + name).join() == initialBalance + 75
             ? History.Conflict.Kind.RACY
             : intendedKind;
     History.Conflict conflict = new History.Conflict(kind, key, startMicros, endMicros, deadline);

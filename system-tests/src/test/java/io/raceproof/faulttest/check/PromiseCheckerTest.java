@@ -175,6 +175,7 @@ class PromiseCheckerTest {
             500,
             List.of(new History.SecondCount(RACE_SECOND, 10)),
             Collections.nCopies(sentAccessCount, new History.KeyAccess(KEY, toMicros(0))),
+            toMicros(4),
             arrivalMicros,
             arrivalMicros);
     History.StatusSample sample =

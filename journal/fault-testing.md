@@ -1,0 +1,62 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulation runs the collector's state machines, but not Raft, TLS, sockets, files, the agent or the sandbox, and it shares its
+author's assumptions. The promises needed a check from outside that does not trust the cluster's counters. It was written from the
+documents and the `protocol` and `emitter` modules. Of the collector and the controller, only two classes of trace assembly had been read.
+
+## How to see that an event was analyzed
+
+| Option | Result |
+|---|---|
+| Compare `analyzed` with the clients' count | Kept, but not enough: in the worst bug below the ledger was exact while 222 of 2,077 conflicts had no finding |
+| `occurrence_count` of one frequent race | Rejected: a leader change may lose 5 s of counts by design |
+| A lookup API for tests | Rejected: it shows storage, not analysis, and adds a test hook to the product |
+| Many conflicts, each at code sites of its own | Chosen. Each must pass the log, shuffle, shard, trace lookup, Raft and the replay queue to get its finding. No service exists for them, so they start no process |
+
+Durability is checked separately, by searching the disks for the exact bytes of acknowledged batches after a power loss of all nodes.
+
+## How to inject faults
+
+TCP proxies between nodes cannot drop one direction's packets, so each node has a network namespace and routing rules drop them. A full
+disk is a tmpfs shrunk to its content, which gives the kernel's own ENOSPC. SIGKILL keeps the page cache, so it cannot test fsync.
+Device-mapper and FUSE need privileges, and `LD_PRELOAD` needs a C compiler. A Java agent on `FileChannelImpl` therefore keeps an undo
+log of unsynced writes, and also delays fsyncs.
+
+## Does the checker fail?
+
+Each mechanism was removed from a copy of the build.
+
+| Removed | How | Run | Violations |
+|---|---|---|---|
+| fsync | `force` calls in the collector's `FileDisk` | One power loss of all nodes | 235 of 235 batches on fewer than two disks, 22 conflicts without a finding |
+| Second copy | `--node-option=--copies=1` | Power loss and empty disk | 225 batches on fewer than two disks, 42 conflicts without a finding |
+| Completeness gate | `Candidate` discards its missing evidence | `withhold` | 10 verdicts on the 10 conflicts with a withheld batch |
+| Replay gate | `Prover` confirms every candidate | One kill | 245 false reports, 5 of 5 reruns fail |
+
+## What it found
+
+| Symptom | Cause | Afterwards |
+|---|---|---|
+| At ten times the capacity, acknowledgements fell to zero and stayed there a minute after the load ended, with no refusal | An fsync over 2 s made every emitter fail over and resend. Duplicates were queued again: one node's commits grew from 1.7 to 3.7 to 15 MB | The disk queue is bounded in time, and duplicates are not written |
+| After outages, up to 222 acknowledged conflicts in a run had no finding | Incomplete candidates that the controller deferred were not offered again | They are retried |
+| After 11 real power losses, 80 MB of batches took 1.9 GB of disk, and the ledger showed 2.8 million acknowledged events for 1.8 million | Each restart copied every batch again, and takeovers counted as pending | At most one copy per node |
+| On starved CPUs the map went from epoch 16 to 151, and no window was decided for 330 s | Late heartbeats kept moving partitions | Expiry is damped |
+| After a restart the ledger fell to zero, including 82,811 dropped events | Counts were rebuilt from the logs | The controllers replicate them every 5 s |
+| A timely race became `incomplete` five minutes later | Analysis after a restart took batches deleted by retention for missing ones | Fixed |
+| A real lost update was `refuted` | The service slept in code that the agent did not rewrite, so the sandbox took the request for finished | Such sleeps run in virtual time |
+| A rerun exited 3 | A temporary file vanished between listing and mounting it | Skipped |
+
+## Wrong guesses
+
+- The first run passed with no violation although the agent had recorded none of the eight real conflicts. A conflict that was never
+  sent had no rule. Now a missing access without a gap record is a violation.
+- Nodes first ran with `-XX:TieredStopAtLevel=1` to save CPU. Without the optimizing compiler AES-GCM has no intrinsics, event loops
+  spent their time in TLS, and recovery took minutes. The same round's sandboxes lacked a library of Redis. Its 109 faults showed the
+  bugs above but do not count as results.
+- The missing findings looked like pruning of accesses behind the watermark. 300 random arrival orders all gave the witness.
+- The third request's read has a finding of its own on the same key. Matching by key alone would have let it hide the loss of the
+  writers' finding, which is what happened in that bug.
+- Bounding `acknowledged` by the events forwarded was wrong: the proxy acknowledges a withheld batch itself, and the emitter reports
+  that. The bound is the events sent. `analyzed` is still bounded by those forwarded.
