@@ -33,16 +33,21 @@ public final class AgentCommand implements Callable<Integer> {
   private int rate = 2000;
 
   @Option(names = "--seconds", description = "Duration of one round of one variant.")
-  private int seconds = 4;
+  private int seconds = 1;
 
   @Option(names = "--rounds", description = "Number of rounds.")
-  private int roundCount = 7;
+  private int roundCount = 15;
 
   @Option(names = "--warmup-requests", description = "Unmeasured requests to each variant.")
-  private int warmupRequestCount = 100_000;
+  private int warmupRequestCount = 200_000;
 
   @Option(names = "--agent", description = "The agent jar to measure.")
   private Path agentJar = ROOT.resolve("agent/target/raceproof-agent.jar");
+
+  @Option(
+      names = "--compare",
+      description = "Another build of the agent jar to measure. Repeatable.")
+  private List<Path> comparedJars = new ArrayList<>();
 
   /** Added values are medians over the rounds of the difference from the bare service. */
   record Result(
@@ -62,32 +67,50 @@ public final class AgentCommand implements Callable<Integer> {
     BenchOptions.requirePositive("--warmup-requests", warmupRequestCount);
     System.setProperty("sun.net.httpserver.nodelay", "true");
     long seed = options.getSeed();
-    try (Dependencies dependencies = new Dependencies();
-        Variant bare = new Variant("bare", List.of(), dependencies, seed);
-        Variant raceproof =
-            new Variant("raceproof", getRaceproofOptions(dependencies), dependencies, seed);
+    try (Dependencies dependencies = new Dependencies()) {
+      List<Variant> variants = new ArrayList<>();
+      try {
+        variants.add(new Variant("bare", List.of(), dependencies, seed));
         Variant otel =
-            new Variant("opentelemetry", getOtelOptions(dependencies), dependencies, seed)) {
-      List<Variant> variants = new ArrayList<>(List.of(bare, raceproof, otel));
-      warmUp(variants);
-      for (int round = 0; round < roundCount; round++) {
-        System.err.println("bench: round " + (round + 1) + " of " + roundCount);
-        for (Variant variant : variants) {
-          variant.measureRound(rate * seconds, TimeUnit.SECONDS.toNanos(1) / rate);
+            new Variant("opentelemetry", getOtelOptions(dependencies), dependencies, seed);
+        variants.add(otel);
+        int firstRecorderIndex = variants.size();
+        variants.add(
+            new Variant(
+                "raceproof", getRaceproofOptions(agentJar, dependencies), dependencies, seed));
+        for (Path jar : comparedJars) {
+          variants.add(
+              new Variant(
+                  jar.toString(), getRaceproofOptions(jar, dependencies), dependencies, seed));
         }
-        Collections.rotate(variants, 1);
+        warmUp(variants);
+        options.printResult(summarize(measureRounds(variants), dependencies));
+        return checkExports(
+                dependencies, otel, variants.subList(firstRecorderIndex, variants.size()))
+            ? 0
+            : 1;
+      } finally {
+        variants.forEach(Variant::close);
       }
-      options.printResult(
-          summarize(bare.getResult(), raceproof.getResult(), otel.getResult(), dependencies));
-      return checkExports(dependencies) ? 0 : 1;
     }
+  }
+
+  private long getIntervalNanos() {
+    return TimeUnit.SECONDS.toNanos(1) / rate;
   }
 
   private void warmUp(List<Variant> variants) throws InterruptedException, ExecutionException {
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
-      List<Callable<Object>> loads = new ArrayList<>();
-      variants.forEach(variant -> loads.add(() -> variant.warmUp(warmupRequestCount)));
+      List<Callable<Variant>> loads = new ArrayList<>();
+      for (Variant variant : variants) {
+        loads.add(
+            () -> {
+              variant.warmUp(warmupRequestCount);
+              variant.awaitSteadyState(rate * seconds, getIntervalNanos());
+              return variant;
+            });
+      }
       for (Future<?> load : executor.invokeAll(loads)) {
         load.get();
       }
@@ -96,9 +119,28 @@ public final class AgentCommand implements Callable<Integer> {
     }
   }
 
+  private List<Variant.Result> measureRounds(List<Variant> variants)
+      throws IOException, InterruptedException, ExecutionException {
+    List<Variant> order = new ArrayList<>(variants);
+    for (int round = 0; round < roundCount; round++) {
+      System.err.println("bench: round " + (round + 1) + " of " + roundCount);
+      for (Variant variant : order) {
+        variant.measureRound(rate * seconds, getIntervalNanos());
+      }
+      Collections.rotate(order, 1);
+    }
+    List<Variant.Result> results = new ArrayList<>();
+    for (Variant variant : variants) {
+      results.add(variant.getResult());
+    }
+    return results;
+  }
+
   /** An agent that records less than it should must not look cheap. */
-  private boolean checkExports(Dependencies dependencies) throws InterruptedException {
-    long requestCount = warmupRequestCount + (long) roundCount * rate * seconds;
+  private static boolean checkExports(
+      Dependencies dependencies, Variant otel, List<Variant> recorders)
+      throws InterruptedException {
+    long requestCount = recorders.stream().mapToLong(Variant::getSentRequestCount).sum();
     long expectedEventCount = requestCount * EVENTS_PER_REQUEST;
     for (int attempt = 0;
         attempt < 100 && dependencies.getEventCount() < expectedEventCount;
@@ -107,7 +149,8 @@ public final class AgentCommand implements Callable<Integer> {
     }
     boolean complete =
         dependencies.getEventCount() == expectedEventCount
-            && dependencies.getSpanByteCount() >= requestCount * MIN_SPAN_BYTES_PER_REQUEST;
+            && dependencies.getSpanByteCount()
+                >= otel.getSentRequestCount() * MIN_SPAN_BYTES_PER_REQUEST;
     if (!complete) {
       System.err.printf(
           "bench: %d requests gave %d of %d events and %d bytes of spans%n",
@@ -119,9 +162,9 @@ public final class AgentCommand implements Callable<Integer> {
     return complete;
   }
 
-  private List<String> getRaceproofOptions(Dependencies dependencies) {
+  private static List<String> getRaceproofOptions(Path jar, Dependencies dependencies) {
     return List.of(
-        "-javaagent:" + agentJar,
+        "-javaagent:" + jar,
         "-Draceproof.service=cart",
         "-Draceproof.collectors=" + dependencies.getCollectorAddress());
   }
@@ -139,11 +182,10 @@ public final class AgentCommand implements Callable<Integer> {
         "-Dotel.exporter.otlp.endpoint=http://127.0.0.1:" + dependencies.getHttpPort());
   }
 
-  private static Result summarize(
-      Variant.Result bare,
-      Variant.Result raceproof,
-      Variant.Result otel,
-      Dependencies dependencies) {
+  private static Result summarize(List<Variant.Result> variants, Dependencies dependencies) {
+    Variant.Result bare = variants.get(0);
+    Variant.Result otel = variants.get(1);
+    Variant.Result raceproof = variants.get(2);
     return new Result(
         computeMedian(bare.cpuMicros()),
         computeMedianDifference(raceproof.cpuMicros(), bare.cpuMicros()),
@@ -151,7 +193,7 @@ public final class AgentCommand implements Callable<Integer> {
         dependencies.getMeanContextBytes(),
         computeMedianDifference(raceproof.p99Micros(), bare.p99Micros()),
         computeMedianDifference(otel.p99Micros(), bare.p99Micros()),
-        List.of(bare, raceproof, otel));
+        variants);
   }
 
   private static double computeMedianDifference(List<Double> values, List<Double> baseline) {

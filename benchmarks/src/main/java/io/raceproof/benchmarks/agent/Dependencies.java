@@ -7,19 +7,14 @@ import io.raceproof.emitter.LoopbackCollector;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the measured services talk to: Redis, a pricing service, and both agents' sinks. */
@@ -48,27 +43,11 @@ final class Dependencies implements AutoCloseable {
                   "--loglevel",
                   "warning"));
 
-  private int allocatedCpuCount;
-
   Dependencies() throws IOException, InterruptedException {
     server.createContext("/prices", this::computeTotal);
     server.createContext("/v1/traces", this::acceptSpans);
     server.setExecutor(executor);
     server.start();
-  }
-
-  /** Returns the next two of this process's CPUs. Pinning a service to them steadies its cost. */
-  String allocateCpus() throws IOException {
-    List<Integer> cpus = new ArrayList<>();
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith("Cpus_allowed:")) {
-        BigInteger mask = new BigInteger(line.replaceAll(".*:|[\\s,]", ""), 16);
-        IntStream.range(0, mask.bitLength()).filter(mask::testBit).forEach(cpus::add);
-      }
-    }
-    int firstIndex = allocatedCpuCount;
-    allocatedCpuCount += 2;
-    return cpus.get(firstIndex % cpus.size()) + "," + cpus.get((firstIndex + 1) % cpus.size());
   }
 
   int getHttpPort() {

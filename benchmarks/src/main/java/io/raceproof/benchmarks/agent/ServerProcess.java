@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.agent;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -27,11 +28,7 @@ final class ServerProcess implements AutoCloseable {
     }
     List<String> command = commandForPort.apply(Integer.toString(port));
     Instant start = Instant.now();
-    process =
-        new ProcessBuilder(command)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+    process = startProcess(command);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     while (!isListening()) {
       if (!process.isAlive() || Instant.now().isAfter(start.plus(START_TIMEOUT))) {
@@ -51,9 +48,27 @@ final class ServerProcess implements AutoCloseable {
     return startupTime;
   }
 
-  /** Returns the user and system time of all threads, including the JIT's and the GC's. */
-  Duration getCpuTime() {
-    return process.info().totalCpuDuration().orElseThrow();
+  CpuUsage readCpuUsage() throws IOException {
+    return CpuUsage.readUsage(process.toHandle());
+  }
+
+  /** Restricts all threads to the last {@code cpuCount} of the CPUs that this JVM may use. */
+  void pinThreads(int cpuCount) throws IOException, InterruptedException {
+    BigInteger mask = BigInteger.ZERO;
+    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+      if (line.startsWith("Cpus_allowed:")) {
+        mask = new BigInteger(line.replaceAll(".*:|[\\s,]", ""), 16);
+      }
+    }
+    while (mask.bitCount() > cpuCount) {
+      mask = mask.clearBit(mask.getLowestSetBit());
+    }
+    List<String> command =
+        List.of("taskset", "-ap", mask.toString(16), Long.toString(process.pid()));
+    int exitCode = startProcess(command).waitFor();
+    if (exitCode != 0) {
+      throw new IOException(command + " exited with code " + exitCode);
+    }
   }
 
   long readResidentMebibytes() throws IOException {
@@ -66,6 +81,13 @@ final class ServerProcess implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
+  }
+
+  private static Process startProcess(List<String> command) throws IOException {
+    return new ProcessBuilder(command)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 
   private boolean isListening() {

@@ -2,7 +2,6 @@ package io.raceproof.benchmarks.agent;
 
 import com.example.bench.CartService;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -10,33 +9,38 @@ import org.HdrHistogram.Histogram;
 
 /** One instance of the service under one agent, and its measurements. */
 final class Variant implements AutoCloseable {
-  private static final long FLUSH_MILLIS = 600;
+  private static final long FLUSH_MILLIS = 300;
+  private static final int CPU_COUNT = 2;
+  private static final int MAX_SETTLING_ROUND_COUNT = 20;
+  private static final double MAX_COMPILER_SHARE = 0.01;
 
   private final String name;
   private final ServerProcess process;
   private final CartLoad load;
-  private final List<Double> cpuMicros = new ArrayList<>();
+  private final List<CpuUsage> rounds = new ArrayList<>();
   private final List<Double> p99Micros = new ArrayList<>();
+  private long sentRequestCount;
 
-  /** The lists hold one value for each round. CPU time is per request. */
+  /** The lists hold one value for each round. CPU usage is per request. */
   record Result(
       String name,
       List<Double> cpuMicros,
       List<Double> p99Micros,
+      CpuUsage meanUsage,
       long residentMebibytes,
       long startupMillis) {}
 
   Variant(String name, List<String> jvmOptions, Dependencies dependencies, long seed)
       throws IOException, InterruptedException {
     this.name = name;
-    String cpuList = dependencies.allocateCpus();
     process =
         new ServerProcess(
             port -> {
               List<String> command =
                   new ArrayList<>(
                       List.of(
-                          "taskset", "-c", cpuList, System.getProperty("java.home") + "/bin/java"));
+                          System.getProperty("java.home") + "/bin/java",
+                          "-XX:ActiveProcessorCount=" + CPU_COUNT));
               // A fixed, touched heap keeps the heap's growth out of the resident size.
               command.addAll(
                   List.of("-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC"));
@@ -57,25 +61,50 @@ final class Variant implements AutoCloseable {
     load = new CartLoad(dependencies, process.getPort(), seed);
   }
 
-  Histogram warmUp(int requestCount) throws InterruptedException, ExecutionException {
-    return load.sendRequests(requestCount, 0);
+  /** Sends {@code requestCount} requests at the highest rate. */
+  void warmUp(int requestCount) throws InterruptedException, ExecutionException {
+    sendRequests(requestCount, 0);
+  }
+
+  /**
+   * Runs unmeasured rounds until the JIT compiler is idle, since paced load takes branches that the
+   * warm-up did not. Then pins the service to the CPUs on which every variant is measured.
+   */
+  void awaitSteadyState(int requestCount, long intervalNanos)
+      throws IOException, InterruptedException, ExecutionException {
+    for (int round = 0, idleRoundCount = 0;
+        round < MAX_SETTLING_ROUND_COUNT && idleRoundCount < 2;
+        round++) {
+      CpuUsage before = process.readCpuUsage();
+      sendRequests(requestCount, intervalNanos);
+      CpuUsage usage = process.readCpuUsage().computeMeanSince(before, requestCount);
+      idleRoundCount =
+          usage.compilerMicros() < MAX_COMPILER_SHARE * usage.totalMicros()
+              ? idleRoundCount + 1
+              : 0;
+    }
+    process.pinThreads(CPU_COUNT);
   }
 
   void measureRound(int requestCount, long intervalNanos)
-      throws InterruptedException, ExecutionException {
-    Duration cpuBefore = process.getCpuTime();
-    Histogram latencies = load.sendRequests(requestCount, intervalNanos);
+      throws IOException, InterruptedException, ExecutionException {
+    CpuUsage before = process.readCpuUsage();
+    Histogram latencies = sendRequests(requestCount, intervalNanos);
     Thread.sleep(FLUSH_MILLIS);
-    long nanosPerRequest = process.getCpuTime().minus(cpuBefore).toNanos() / requestCount;
-    cpuMicros.add(nanosPerRequest / 1000.0);
+    rounds.add(process.readCpuUsage().computeMeanSince(before, requestCount));
     p99Micros.add((double) latencies.getValueAtPercentile(99));
+  }
+
+  long getSentRequestCount() {
+    return sentRequestCount;
   }
 
   Result getResult() throws IOException {
     return new Result(
         name,
-        cpuMicros,
+        rounds.stream().map(CpuUsage::totalMicros).toList(),
         p99Micros,
+        CpuUsage.computeMean(rounds),
         process.readResidentMebibytes(),
         process.getStartupTime().toMillis());
   }
@@ -83,5 +112,11 @@ final class Variant implements AutoCloseable {
   @Override
   public void close() {
     process.close();
+  }
+
+  private Histogram sendRequests(int requestCount, long intervalNanos)
+      throws InterruptedException, ExecutionException {
+    sentRequestCount += requestCount;
+    return load.sendRequests(requestCount, intervalNanos);
   }
 }
