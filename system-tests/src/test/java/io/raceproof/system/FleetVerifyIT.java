@@ -87,7 +87,8 @@ class FleetVerifyIT {
                 .readTree(results)
                 .valueStream()
                 .map(result -> result.required("result").asText()))
-        .containsExactly("reproduced", "reproduced", "reproduced");
+        .hasSize(bugCount)
+        .containsOnly("reproduced");
   }
 
   /** Returns a catalog whose services reach Redis and each other by a name that no DNS resolves. */
