@@ -1,5 +1,6 @@
 package com.example.broker;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,9 +87,14 @@ public final class KafkaScenarios {
     }
     List<String> values = ScenarioService.listValues(topic);
     for (int index = 0; index < values.size(); index++) {
-      Integer partition = List.of("spread", "shared", "single").contains(topic) ? index : null;
-      (transacted ? transactionalProducer : producer)
-          .send(new ProducerRecord<>(topic, partition, key, values.get(index)));
+      boolean spread =
+          topic.equals("spread")
+              ? !ScenarioService.FIXED
+              : List.of("shared", "single").contains(topic);
+      ProducerRecord<String, String> record =
+          new ProducerRecord<>(topic, spread ? index : null, key, values.get(index));
+      record.headers().add("Authorization", "Bearer opensesame".getBytes(StandardCharsets.UTF_8));
+      (transacted ? transactionalProducer : producer).send(record);
     }
     service.writeAfterPublish(topic, key);
     if (transacted) {

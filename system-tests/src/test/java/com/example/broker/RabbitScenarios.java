@@ -39,7 +39,9 @@ public final class RabbitScenarios {
   }
 
   private void startService(int port) throws IOException {
-    for (List<String> queues : List.of(BUGS, TWINS, List.of("spread", "shared"))) {
+    for (List<String> queues :
+        List.of(
+            BUGS, TWINS, ScenarioService.FIXED ? List.of("shared") : List.of("spread", "shared"))) {
       for (String queue : queues) {
         startConsumer(queue);
       }
@@ -56,7 +58,9 @@ public final class RabbitScenarios {
       }
       for (String value : ScenarioService.listValues(scenario)) {
         AMQP.BasicProperties properties =
-            new AMQP.BasicProperties.Builder().headers(Map.of("key", key)).build();
+            new AMQP.BasicProperties.Builder()
+                .headers(Map.of("key", key, "Authorization", "Bearer opensesame"))
+                .build();
         channel.basicPublish(
             EXCHANGE, scenario, properties, (key + "=" + value).getBytes(StandardCharsets.UTF_8));
       }

@@ -13,6 +13,12 @@ import redis.clients.jedis.Jedis;
  * SCENARIO:ID}.
  */
 record ScenarioService(int redisPort) {
+  /** Whether the scenario {@code spread} is fixed. */
+  static final boolean FIXED = System.getenv("FIXED") != null;
+
+  /** Ends every message body. */
+  private static final String CARD_SUFFIX = " card=4111111111111111";
+
   private static final List<String> INVOICE_SCENARIOS =
       List.of("premature", "retried", "transacted");
 
@@ -38,7 +44,9 @@ record ScenarioService(int redisPort) {
   }
 
   static List<String> listValues(String scenario) {
-    return INVOICE_SCENARIOS.contains(scenario) ? List.of("CREATED") : List.of("170", "250");
+    return INVOICE_SCENARIOS.contains(scenario)
+        ? List.of("CREATED" + CARD_SUFFIX)
+        : List.of("170" + CARD_SUFFIX, "250" + CARD_SUFFIX);
   }
 
   void writeAfterPublish(String scenario, String key) {
@@ -50,7 +58,8 @@ record ScenarioService(int redisPort) {
   }
 
   /** Returns false if the message must be delivered again. */
-  boolean handleMessage(String scenario, String key, String value) {
+  boolean handleMessage(String scenario, String key, String body) {
+    String value = body.substring(0, body.length() - CARD_SUFFIX.length());
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       if (INVOICE_SCENARIOS.contains(scenario)) {
         String amount = redis.get(key);

@@ -102,6 +102,11 @@ public final class Planner {
         .toList();
   }
 
+  /** Plans the traces of {@code events}, in that order, as one actor each. */
+  public ReplayPlan planTracesOf(List<Event> events) {
+    return createPlan(new ActorSet.Traces(events.stream().map(this::getRoot).distinct().toList()));
+  }
+
   private List<Event> listRoots() {
     List<Event> roots =
         Stream.of(first, second).map(this::getRoot).sorted(Events.BY_START).toList();

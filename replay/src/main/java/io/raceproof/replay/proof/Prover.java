@@ -49,7 +49,14 @@ public final class Prover {
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
   public Verdict rerunBundle(Bundle bundle) {
-    return prove(bundle.candidate(), false, bundle.proof().actors().size() > 2);
+    boolean withThirdActor = bundle.proof().actors().size() > 2;
+    Verdict verdict = prove(bundle.candidate(), false, withThirdActor);
+    return verdict instanceof Verdict.Confirmed
+        ? new Repartitioning(testbed, stores, declarations)
+            .applyTo(bundle.candidate())
+            .map(moved -> prove(moved, false, withThirdActor))
+            .orElse(verdict)
+        : verdict;
   }
 
   private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {

@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** One kind of store or broker. Stateless and thread-safe; listed in {@link StoreDrivers}. */
 public interface StoreDriver {
@@ -31,6 +32,14 @@ public interface StoreDriver {
   /** Whether {@code publish} returns a message to the head of its queue. */
   default boolean rewindsQueue(Event publish) {
     return false;
+  }
+
+  /**
+   * Returns {@code delivery} as it would be in the partition of {@code earlier}, if publishers
+   * select partitions.
+   */
+  default Optional<Operation> moveBehind(Operation delivery, Operation earlier) {
+    return Optional.empty();
   }
 
   /** Returns the expiries that {@code commands}, in recorded order, show. */

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.faulttest.cluster.Commands;
+import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.json.Json;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,34 +85,77 @@ abstract class BrokerContract {
               assertThat(listScenarios(findings, "refuted")).as("%s", findings).containsAll(twins);
             });
     assertThat(directory.resolve("service.log")).content().doesNotContain("raceproof-agent:");
+    checkBundle("spread:");
+  }
+
+  private void checkBundle(String keyPrefix) throws IOException {
+    String api = "--api=http://127.0.0.1:" + basePort;
+    String id =
+        runRaceproof("findings", "--json", api)
+            .valueStream()
+            .filter(finding -> finding.required("resources").path(0).asText().startsWith(keyPrefix))
+            .findFirst()
+            .orElseThrow()
+            .required("id")
+            .asText();
+    Path bundle = directory.resolve("report.bundle");
+    assertThat(getExitStatus("export", id, "--output", bundle, api)).isZero();
+    String recorded =
+        BundleFile.readBundle(bundle).candidate().traces().stream()
+            .flatMap(trace -> trace.events().stream())
+            .map(
+                event ->
+                    event.operation().request().toUtf8() + event.operation().seedHints().toUtf8())
+            .collect(Collectors.joining());
+    assertThat(recorded)
+        .contains("card=", "Authorization")
+        .doesNotContain("4111111111111111", "opensesame");
+    assertThat(
+            getExitStatus("replay", bundle, "--config", writeConfiguration("raceproof", Map.of())))
+        .isEqualTo(1);
+    assertThat(
+            getExitStatus(
+                "replay", bundle, "--config", writeConfiguration("fixed", Map.of("FIXED", "1"))))
+        .isZero();
+  }
+
+  private int getExitStatus(Object... arguments) throws IOException {
+    return Commands.awaitExit(
+        startProcess("raceproof", Commands.getRaceproofScript(), List.of(arguments)));
   }
 
   @AfterEach
   void stopProcesses() throws IOException {
     processes.stream().flatMap(Process::descendants).forEach(ProcessHandle::destroyForcibly);
     processes.forEach(Commands::killProcess);
-    Commands.awaitExit(
-        startProcess(
-            "stop",
-            Commands.getRaceproofScript(),
-            "cluster",
-            "stop",
-            "--data-dir",
-            directory.resolve("cluster")));
+    getExitStatus("cluster", "stop", "--data-dir", directory.resolve("cluster"));
   }
 
   /** Starts a broker on {@link #brokerPort}. It may also use the next two ports. */
   abstract void startBroker() throws IOException;
 
-  private void startService() throws IOException {
+  private List<Object> listArguments() {
     String classPath =
         System.getProperty("test.client.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
-    List<Object> arguments =
-        List.of("-cp", classPath, service.getName(), brokerPort, redisPort, servicePort);
-    Path configuration = directory.resolve("raceproof.json");
+    return List.of("-cp", classPath, service.getName(), brokerPort, redisPort, servicePort);
+  }
+
+  private Path writeConfiguration(String name, Map<String, String> environment) throws IOException {
+    Path file = directory.resolve(name + ".json");
     Map<String, Object> entry =
-        Map.of("command", Commands.buildProcess(JAVA, arguments).command(), "port", servicePort);
-    Json.MAPPER.writeValue(configuration.toFile(), Map.of("services", Map.of("scenarios", entry)));
+        Map.of(
+            "command",
+            Commands.buildProcess(JAVA, listArguments()).command(),
+            "port",
+            servicePort,
+            "env",
+            environment);
+    Json.MAPPER.writeValue(file.toFile(), Map.of("services", Map.of("scenarios", entry)));
+    return file;
+  }
+
+  private void startService() throws IOException {
+    Path configuration = writeConfiguration("cluster", Map.of());
     JsonNode cluster =
         runRaceproof(
             "cluster",
@@ -131,7 +176,7 @@ abstract class BrokerContract {
             + Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar"),
         "-Draceproof.service=scenarios",
         "-Draceproof.collectors=" + cluster.required("collectors").get(0).asText(),
-        arguments);
+        listArguments());
     waitForPort(servicePort);
   }
 

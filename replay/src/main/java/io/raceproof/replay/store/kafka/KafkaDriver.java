@@ -11,6 +11,8 @@ import io.raceproof.replay.store.PrivateStore;
 import io.raceproof.replay.store.StoreAddress;
 import io.raceproof.replay.store.StoreDriver;
 import io.raceproof.replay.store.StoreEnvironment;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -50,6 +52,27 @@ public final class KafkaDriver implements StoreDriver {
   @Override
   public boolean rewindsQueue(Event publish) {
     return KafkaOperation.fromOperation(publish.operation()).type() == KafkaOperation.Type.SEEK;
+  }
+
+  @Override
+  public Optional<Operation> moveBehind(Operation delivery, Operation earlier) {
+    List<KafkaRecord> records = KafkaOperation.fromOperation(delivery).records();
+    KafkaOperation previous = KafkaOperation.fromOperation(earlier);
+    if (records.size() != 1 || previous.records().size() != 1) {
+      return Optional.empty();
+    }
+    KafkaRecord.Position position = previous.records().get(0).position();
+    KafkaRecord moved =
+        records
+            .get(0)
+            .withPosition(
+                new KafkaRecord.Position(
+                    position.partition(),
+                    position.offset() + 1,
+                    records.get(0).position().timestampMillis()));
+    return Optional.of(
+        new KafkaOperation(KafkaOperation.Type.DELIVERY, previous.consumer(), List.of(moved))
+            .toOperation(delivery.completion()));
   }
 
   @Override
