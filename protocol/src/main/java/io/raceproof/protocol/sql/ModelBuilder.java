@@ -164,7 +164,7 @@ final class ModelBuilder {
     }
     addSources(
         select.getFromItem(), select.getJoins(), scope, returned ? Role.INNER : Role.SUBQUERY);
-    scope.addFilter(select.getWhere());
+    scope.addWhereClause(select.getWhere());
     List<Output> selectList = new ArrayList<>();
     for (SelectItem<?> item : select.getSelectItems()) {
       selectList.addAll(SelectList.interpretItem(item.getExpression(), scope));

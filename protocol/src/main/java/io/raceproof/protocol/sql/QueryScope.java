@@ -47,6 +47,8 @@ final class QueryScope {
   private final @Nullable QueryScope parent;
   private final Map<String, ScanBuilder> scansByAlias = new LinkedHashMap<>();
 
+  private boolean insideWhereClause;
+
   QueryScope(ModelBuilder model, @Nullable QueryScope parent) {
     this.model = model;
     this.parent = parent;
@@ -60,6 +62,13 @@ final class QueryScope {
 
   void markInexact() {
     scansByAlias.values().forEach(scan -> scan.exact = false);
+  }
+
+  /** Adds a query's WHERE clause, which also filters the rows of outer joins. */
+  void addWhereClause(@Nullable Expression clause) {
+    insideWhereClause = true;
+    addFilter(clause);
+    insideWhereClause = false;
   }
 
   /** Adds a WHERE or ON clause. */
@@ -212,6 +221,11 @@ final class QueryScope {
     List<ScanBuilder> scans = findScans(alias);
     if (scans.isEmpty() || !(alias.isEmpty() || scansByAlias.containsKey(alias))) {
       return false;
+    }
+    if (insideWhereClause
+        && scans.size() == 1
+        && !(operator == Operator.EQUAL && operands.contains(Operand.ofConstant(SqlValue.NULL)))) {
+      scans.get(0).rejectUnmatchedRows();
     }
     scans.forEach(
         scan ->

@@ -14,12 +14,17 @@ final class ScanBuilder {
   final Set<String> valueColumns = new HashSet<>();
   boolean exact = true;
   private final Table table;
-  private final TableScan.Role role;
+  private TableScan.Role role;
 
   ScanBuilder(int index, Table table, TableScan.Role role) {
     this.index = index;
     this.table = table;
     this.role = role;
+  }
+
+  /** An outer join whose unmatched rows the WHERE clause rejects is an inner join. */
+  void rejectUnmatchedRows() {
+    role = role == TableScan.Role.OUTER ? TableScan.Role.INNER : role;
   }
 
   TableScan build() {

@@ -68,6 +68,21 @@ class SqlClassifierTest {
     assertThat(createExecution(sql, ONE_ROW).model().kind()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "where l.id=1,INNER",
+    "and l.id=1,OUTER",
+    "where l.id is null,OUTER",
+    "where b.id=1,OUTER",
+    "where seat=1,OUTER"
+  })
+  void filterOnTheOptionalSideMakesAJoinInner(String filter, TableScan.Role expected) {
+    String sql =
+        "select count(b.id) from booking b left join lesson l on l.id=b.lesson_id " + filter;
+
+    assertThat(createExecution(sql, ONE_ROW).model().scans().get(1).role()).isEqualTo(expected);
+  }
+
   @Test
   void writeTakesEffectAtCommit() {
     String sql = "UPDATE stock SET n = 4 WHERE id = 7";
