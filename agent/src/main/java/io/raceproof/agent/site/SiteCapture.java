@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the code site of an operation from the calling thread's stack. Thread-safe. */
@@ -18,6 +20,9 @@ public final class SiteCapture {
 
   /** Frames outside this wrapper belong to whichever thread happened to run the task. */
   private static final String TASK_BOUNDARY = "io.raceproof.agent.hook.concurrent.Forked";
+
+  private static final Pattern SPRING_PROXY =
+      Pattern.compile("(.+)\\$\\$(?:EnhancerBy)?SpringCGLIB\\$\\$\\w+");
 
   private final String service;
   private final Map<String, Site> entrySites = new ConcurrentHashMap<>();
@@ -86,9 +91,22 @@ public final class SiteCapture {
                 frame.getMethodName(),
                 fileName,
                 Math.max(0, frame.getLineNumber())));
+      } else if (frames.isEmpty()) {
+        addProxiedMethod(frame, frames);
       }
     }
     return frames;
+  }
+
+  /**
+   * Spring's interceptors flush, commit and use caches outside the annotated method's body, where
+   * only the proxy's frame names that method.
+   */
+  private static void addProxiedMethod(StackTraceElement frame, List<CodeFrame> frames) {
+    Matcher proxy = SPRING_PROXY.matcher(frame.getClassName());
+    if (proxy.matches() && CodeOwner.isStableApplicationClass(proxy.group(1))) {
+      frames.add(new CodeFrame(proxy.group(1), frame.getMethodName(), "", 0));
+    }
   }
 
   private static <K> Site cacheSite(Map<K, Site> cache, K key, Site site) {

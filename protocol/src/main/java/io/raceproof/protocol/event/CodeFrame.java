@@ -4,6 +4,9 @@ package io.raceproof.protocol.event;
 public record CodeFrame(String className, String methodName, String fileName, int line) {
   @Override
   public String toString() {
-    return className + "." + methodName + "(" + fileName + ":" + line + ")";
+    return className
+        + "."
+        + methodName
+        + (fileName.isEmpty() && line == 0 ? "" : "(" + fileName + ":" + line + ")");
   }
 }

@@ -1,0 +1,12 @@
+package com.example.proxied;
+
+import java.util.function.Supplier;
+
+/** A bean with a nested class whose binary name has the form of a Spring proxy's. */
+public class Ledger {
+  public static final class $SpringCGLIB$$0 extends Ledger {
+    public <T> T addEntry(Supplier<T> interceptor) {
+      return interceptor.get();
+    }
+  }
+}
