@@ -1,5 +1,6 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.protocol.serial.JavaSerialization;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
@@ -7,8 +8,8 @@ import java.util.Locale;
 import java.util.Set;
 
 /**
- * Replaces the values of named fields in JSON, form bodies and queries. Names match whatever their
- * letter case, underscores and dashes. Immutable.
+ * Replaces the values of named fields in JSON, forms, queries and Java-serialized objects. Names
+ * match whatever their letter case, underscores and dashes. Immutable.
  */
 final class FieldValues {
   private final Set<String> names = new HashSet<>();
@@ -40,7 +41,7 @@ final class FieldValues {
 
   /** Returns {@code text} itself if it holds none of the fields, and otherwise a redacted copy. */
   byte[] redact(byte[] text, Tokenizer tokenizer) {
-    byte[] result = text;
+    byte[] result = JavaSerialization.hasHeader(text) ? redactObject(text, tokenizer) : text;
     for (int index = 2; index < text.length; index++) {
       byte separator = text[index];
       if ((separator == ':' || separator == '=') && followsName(text, index)) {
@@ -51,6 +52,13 @@ final class FieldValues {
                 : replaceJson(result, index + 1, tokenizer);
       }
     }
+    return result;
+  }
+
+  private byte[] redactObject(byte[] stream, Tokenizer tokenizer) {
+    Set<JavaSerialization.Range> ranges = JavaSerialization.findStrings(stream, this::containsName);
+    byte[] result = ranges.isEmpty() ? stream : stream.clone();
+    ranges.forEach(range -> tokenizer.replaceText(result, range.start(), range.end()));
     return result;
   }
 

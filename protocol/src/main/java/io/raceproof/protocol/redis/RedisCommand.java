@@ -104,7 +104,7 @@ public record RedisCommand(String name, List<Bytes> arguments) {
 
   @Override
   public String toString() {
-    return Stream.concat(Stream.of(name), arguments.stream().map(RedisText::escapeBytes))
+    return Stream.concat(Stream.of(name), arguments.stream().map(RedisText::describeBytes))
         .collect(Collectors.joining(" "));
   }
 }

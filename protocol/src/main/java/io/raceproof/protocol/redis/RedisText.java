@@ -1,6 +1,7 @@
 package io.raceproof.protocol.redis;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.serial.JavaSerialization;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 
@@ -34,7 +35,12 @@ public final class RedisText {
     if (value instanceof RedisValue.ErrorReply error) {
       return "(error) " + error.message();
     }
-    return value.isNil() ? "(nil)" : escapeBytes(value.asBytes());
+    return value.isNil() ? "(nil)" : describeBytes(value.asBytes());
+  }
+
+  /** As {@link #escapeBytes}, but a Java-serialized object is shown as JSON. */
+  static String describeBytes(Bytes bytes) {
+    return escapeBytes(JavaSerialization.convertToJson(bytes));
   }
 
   private static boolean isPrintable(String text) {

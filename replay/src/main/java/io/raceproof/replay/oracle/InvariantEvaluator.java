@@ -13,7 +13,9 @@ import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelRuntime;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.serial.JavaSerialization;
 import io.raceproof.replay.run.StoredValue;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -91,16 +93,21 @@ public final class InvariantEvaluator {
 
   private static Object convertValue(StoredValue value) {
     return switch (value.shape()) {
-      case SCALAR -> value.elements().get(0).value().toUtf8();
-      case SEQUENCE -> value.elements().stream().map(element -> element.value().toUtf8()).toList();
+      case SCALAR -> decodeText(value.elements().get(0).value());
+      case SEQUENCE ->
+          value.elements().stream().map(element -> decodeText(element.value())).toList();
       case FIELDS, MEMBERS ->
           value.elements().stream()
               .collect(
                   Collectors.toMap(
-                      element -> element.name().toUtf8(),
-                      element -> element.value().toUtf8(),
+                      element -> decodeText(element.name()),
+                      element -> decodeText(element.value()),
                       (first, second) -> first));
     };
+  }
+
+  private static String decodeText(Bytes value) {
+    return JavaSerialization.convertToJson(value).toUtf8();
   }
 
   private static Object convertNode(JsonNode node) {

@@ -5,9 +5,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.serial.JavaSerialization;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Splits keys and values of any encoding into comparable tokens. */
@@ -30,14 +34,28 @@ final class Text {
 
   private Text() {}
 
-  /** Decodes one character for each byte, so that distinct binary values stay distinct. */
+  /**
+   * Decodes one character for each byte, so that distinct binary values stay distinct. A
+   * Java-serialized object becomes JSON first.
+   */
   static String decodeBytes(Bytes bytes) {
-    return new String(bytes.unwrap(), StandardCharsets.ISO_8859_1);
+    return new String(JavaSerialization.convertToJson(bytes).unwrap(), StandardCharsets.ISO_8859_1);
   }
 
   /** Decodes the request of a command or delivery, without RESP's length prefixes. */
   static String decodeRequest(Event event) {
     String text = decodeBytes(event.operation().request());
+    if (event.operation().protocol() == Protocol.REDIS
+        && event.kind() == EventKind.COMMAND
+        && JavaSerialization.containsHeader(text)) {
+      return RedisRequest.fromBytes(event.operation().request()).commands().stream()
+          .flatMap(
+              command ->
+                  Stream.concat(
+                      Stream.of(command.name()),
+                      command.arguments().stream().map(Text::decodeBytes)))
+          .collect(Collectors.joining("\r\n", "", "\r\n"));
+    }
     return event.operation().protocol() == Protocol.REDIS
         ? RESP_LENGTH.matcher(text).replaceAll("")
         : text;

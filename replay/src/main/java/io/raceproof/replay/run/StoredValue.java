@@ -1,6 +1,7 @@
 package io.raceproof.replay.run;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.serial.JavaSerialization;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -45,7 +46,9 @@ public record StoredValue(Shape shape, List<Element> elements) {
 
   public record Element(Bytes name, Bytes value) {
     private String toDisplayText() {
-      return name.toUtf8() + (name.isEmpty() || value.isEmpty() ? "" : "=") + value.toUtf8();
+      return JavaSerialization.convertToJson(name).toUtf8()
+          + (name.isEmpty() || value.isEmpty() ? "" : "=")
+          + JavaSerialization.convertToJson(value).toUtf8();
     }
   }
 }
