@@ -22,7 +22,13 @@ public final class AgentRuntime {
     return backend;
   }
 
+  /** Returns the redactor of the current task's entry, or else the process's. */
   public static Redactor getRedactor() {
+    Task task = Tracer.getCurrentTask();
+    return task == null ? redactor : task.getRedactor();
+  }
+
+  public static Redactor getProcessRedactor() {
     return redactor;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
@@ -18,6 +19,7 @@ final class EntryScope {
   final long traceStartMicros;
   final StepPath entryPath;
   volatile @Nullable Task entryTask;
+  volatile Redactor redactor = AgentRuntime.getProcessRedactor();
   private final @Nullable CausalContext caller;
   private final List<String> heldLocks = new ArrayList<>();
   private volatile Site site;

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.clock.TaskClock;
@@ -62,6 +63,15 @@ public final class Task implements Joinable {
 
   public StepPath getNextStepPath() {
     return clock.peekLabel().path();
+  }
+
+  public Redactor getRedactor() {
+    return scope.redactor;
+  }
+
+  /** Sets the redactor of all tasks of this task's entry. */
+  public void setRedactor(Redactor redactor) {
+    scope.redactor = redactor;
   }
 
   public @Nullable Object getBackendState() {

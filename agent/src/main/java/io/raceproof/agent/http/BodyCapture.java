@@ -1,6 +1,6 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
 import java.nio.ByteBuffer;
@@ -64,9 +64,9 @@ public final class BodyCapture {
   }
 
   /** Returns the redacted body. {@code contentEncoding} is that header's value, if any. */
-  synchronized HttpBody toBody(@Nullable String contentEncoding) {
+  synchronized HttpBody toBody(@Nullable String contentEncoding, Redactor redactor) {
     byte[] captured = length == content.length ? content : Arrays.copyOf(content, length);
-    byte[] redacted = EncodedBodies.redact(captured, contentEncoding, AgentRuntime.getRedactor());
+    byte[] redacted = EncodedBodies.redact(captured, contentEncoding, redactor);
     HttpBody.Capture capture =
         redacted != null && isComplete() ? HttpBody.Capture.COMPLETE : HttpBody.Capture.TRUNCATED;
     return new HttpBody(capture, redacted == null ? Bytes.EMPTY : Bytes.wrap(redacted));

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Call;
 import io.raceproof.agent.context.Joinable;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.gate.ReplayEnvironment;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientExchange implements Joinable {
   private final Call call;
   private final RequestHead head;
+  private final Redactor redactor = AgentRuntime.getRedactor();
   private final BodyCapture requestBody = new BodyCapture();
   private final BodyCapture responseBody = new BodyCapture();
   private @Nullable HeaderCapture responseHeaders;
@@ -44,7 +46,8 @@ public final class ClientExchange implements Joinable {
     this.call = call;
     this.head = head;
     if (AgentRuntime.getBackend().isReplay()) {
-      call.announce(head.createOperation(HttpBody.AT_CALLEE, Bytes.EMPTY, Completion.PENDING));
+      call.announce(
+          head.createOperation(HttpBody.AT_CALLEE, Bytes.EMPTY, Completion.PENDING, redactor));
     }
   }
 
@@ -144,7 +147,9 @@ public final class ClientExchange implements Joinable {
                     status, responseHeaders.getRecorded(), getBody(responseBody, responseHeaders))
                 .encode();
       }
-      call.finish(head.createOperation(getBody(requestBody, head.headers()), response, completion));
+      call.finish(
+          head.createOperation(
+              getBody(requestBody, head.headers()), response, completion, redactor));
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()
@@ -153,6 +158,8 @@ public final class ClientExchange implements Joinable {
   }
 
   private HttpBody getBody(BodyCapture capture, HeaderCapture headers) {
-    return bodiesAtCallee ? HttpBody.AT_CALLEE : capture.toBody(headers.getContentEncoding());
+    return bodiesAtCallee
+        ? HttpBody.AT_CALLEE
+        : capture.toBody(headers.getContentEncoding(), redactor);
   }
 }

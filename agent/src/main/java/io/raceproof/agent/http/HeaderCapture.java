@@ -1,6 +1,8 @@
 package io.raceproof.agent.http;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.redact.RequestCredentials;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects the redacted headers of one message. Not thread-safe. */
 public final class HeaderCapture {
   private final List<HttpHeader> recorded = new ArrayList<>(4);
+  private @Nullable RequestCredentials credentials;
   private @Nullable String context;
   private @Nullable String contentEncoding;
   private long contentLength = -1;
@@ -40,8 +43,12 @@ public final class HeaderCapture {
         if (lowerName.equals("content-encoding")) {
           contentEncoding = value;
         }
-        recorded.add(
-            new HttpHeader(lowerName, AgentRuntime.getRedactor().redactHeader(lowerName, value)));
+        String redacted = AgentRuntime.getRedactor().redactHeader(lowerName, value);
+        recorded.add(new HttpHeader(lowerName, redacted));
+        if (!redacted.equals(value)) {
+          credentials = credentials == null ? new RequestCredentials() : credentials;
+          credentials.addHeader(value, redacted);
+        }
       }
     }
   }
@@ -56,6 +63,15 @@ public final class HeaderCapture {
           }
         });
     return capture;
+  }
+
+  /** Returns the redactor for the work of the request to {@code uri} that has these headers. */
+  Redactor createRedactor(String uri) {
+    if (credentials == null) {
+      return AgentRuntime.getProcessRedactor();
+    }
+    credentials.removePathValues(uri.split("\\?", 2)[0]);
+    return AgentRuntime.getProcessRedactor().withCredentials(credentials);
   }
 
   List<HttpHeader> getRecorded() {

@@ -1,6 +1,6 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
@@ -45,8 +45,9 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
         + ENDPOINTS.generalizePath(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
   }
 
-  Operation createOperation(HttpBody body, Bytes response, Completion completion) {
-    String redactedUri = AgentRuntime.getRedactor().redactText(uri);
+  Operation createOperation(
+      HttpBody body, Bytes response, Completion completion, Redactor redactor) {
+    String redactedUri = redactor.redactText(uri);
     Bytes request = new RecordedRequest(method, redactedUri, headers.getRecorded(), body).encode();
     return new Operation(Protocol.HTTP, target, request, response, completion);
   }

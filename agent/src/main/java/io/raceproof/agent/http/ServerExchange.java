@@ -5,6 +5,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Entry;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -42,6 +43,7 @@ public final class ServerExchange {
     this.head = head;
     HeaderCapture headers = head.headers();
     entry = Entry.startRequest(headers.getContext(), head.inferEndpoint());
+    entry.getTask().setRedactor(headers.createRedactor(head.uri()));
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
   }
 
@@ -108,7 +110,8 @@ public final class ServerExchange {
     }
     finished = true;
     try {
-      HttpBody request = requestBody.toBody(head.headers().getContentEncoding());
+      Redactor redactor = getTask().getRedactor();
+      HttpBody request = requestBody.toBody(head.headers().getContentEncoding(), redactor);
       Bytes response = Bytes.EMPTY;
       if (responseHeaders != null) {
         responseBody.markEnd();
@@ -116,11 +119,12 @@ public final class ServerExchange {
             new RecordedResponse(
                     status,
                     responseHeaders.getRecorded(),
-                    responseBody.toBody(responseHeaders.getContentEncoding()))
+                    responseBody.toBody(responseHeaders.getContentEncoding(), redactor))
                 .encode();
       }
       Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
-      entry.finish(head.createOperation(request, response, completion), List.of(), List.of());
+      entry.finish(
+          head.createOperation(request, response, completion, redactor), List.of(), List.of());
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()

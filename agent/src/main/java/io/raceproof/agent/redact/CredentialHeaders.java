@@ -1,6 +1,9 @@
 package io.raceproof.agent.redact;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Redacts credential headers, keeping the scheme, cookie names and cookie attributes. */
 final class CredentialHeaders {
@@ -25,7 +28,19 @@ final class CredentialHeaders {
   /** Such tokens control concurrency and grant no access; replay needs their order and values. */
   private static final String[] EXEMPT_NAME_PARTS = {"idempotency", "fenc", "lock-token"};
 
+  private static final Pattern ENCODED_UUID = Pattern.compile("[A-Za-z0-9]{48}");
+  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
+
   private CredentialHeaders() {}
+
+  /** Returns the UUID that {@code cookie} holds in Base64, as Spring Session's cookie does. */
+  static @Nullable String decodeSessionId(String cookie) {
+    if (!ENCODED_UUID.matcher(cookie).matches()) {
+      return null;
+    }
+    String decoded = new String(Base64.getDecoder().decode(cookie), StandardCharsets.ISO_8859_1);
+    return UUID.matcher(decoded).matches() ? decoded : null;
+  }
 
   static boolean isCredential(String name) {
     return switch (name) {
@@ -41,8 +56,8 @@ final class CredentialHeaders {
         int semicolonIndex = value.indexOf(';', start);
         int end = semicolonIndex < 0 ? text.length : semicolonIndex;
         int equalsIndex = value.indexOf('=', start);
-        tokenizer.replaceText(
-            text, equalsIndex >= 0 && equalsIndex < end ? equalsIndex + 1 : start, end);
+        replaceCookie(
+            text, equalsIndex >= 0 && equalsIndex < end ? equalsIndex + 1 : start, end, tokenizer);
         start = name.equals("set-cookie") ? text.length : end + 1;
       }
     } else {
@@ -50,6 +65,18 @@ final class CredentialHeaders {
           text, name.endsWith("authorization") ? value.indexOf(' ') + 1 : 0, text.length);
     }
     return new String(text, StandardCharsets.ISO_8859_1);
+  }
+
+  private static void replaceCookie(byte[] text, int start, int end, Tokenizer tokenizer) {
+    String sessionId =
+        decodeSessionId(new String(text, start, end - start, StandardCharsets.ISO_8859_1));
+    if (sessionId == null) {
+      tokenizer.replaceText(text, start, end);
+    } else {
+      byte[] token = sessionId.getBytes(StandardCharsets.ISO_8859_1);
+      tokenizer.replaceText(token, 0, token.length);
+      System.arraycopy(Base64.getEncoder().encode(token), 0, text, start, end - start);
+    }
   }
 
   private static boolean containsAny(String name, String[] parts) {

@@ -21,6 +21,7 @@ public final class Redactor {
   private final @Nullable Tokenizer tokenizer;
   private final FieldValues fields;
   private final FieldValues claims;
+  private final RequestCredentials credentials;
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
     tokenizer = key == null ? null : new Tokenizer(key);
@@ -39,6 +40,19 @@ public final class Redactor {
     fields = new FieldValues(names);
     names.addAll(List.of("token", "secret", "credentials"));
     claims = new FieldValues(names);
+    credentials = new RequestCredentials();
+  }
+
+  private Redactor(Redactor base, RequestCredentials credentials) {
+    tokenizer = base.tokenizer;
+    fields = base.fields;
+    claims = base.claims;
+    this.credentials = credentials;
+  }
+
+  /** Returns a redactor that also replaces {@code requestCredentials} wherever they occur. */
+  public Redactor withCredentials(RequestCredentials requestCredentials) {
+    return requestCredentials.isEmpty() ? this : new Redactor(this, requestCredentials);
   }
 
   /** Uses the cluster's key or, without {@code credentialsDirectory}, this user's local key. */
@@ -59,7 +73,8 @@ public final class Redactor {
     if (tokenizer == null) {
       return value;
     }
-    return redactFieldsAndCards(redactJwts(value, tokenizer), fields, tokenizer);
+    return credentials.replaceOccurrences(
+        value, redactFieldsAndCards(redactJwts(value, tokenizer), fields, tokenizer));
   }
 
   private byte[] redactJwts(byte[] value, Tokenizer tokenizer) {
@@ -75,7 +90,7 @@ public final class Redactor {
 
   /** As {@link #redactValue}, for a key, a URI or other text. */
   public String redactText(String text) {
-    if (!mayHoldSecret(text)) {
+    if (credentials.isEmpty() && !mayHoldSecret(text)) {
       return text;
     }
     byte[] original = text.getBytes(StandardCharsets.UTF_8);

@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.json.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -167,6 +174,66 @@ class RedactorTest {
         + Base64.getUrlEncoder().withoutPadding().encodeToString(claims.getBytes(UTF_8))
         + "."
         + signature;
+  }
+
+  @Test
+  void anOpaqueCredentialHasItsHeadersTokenInStoreKeys() {
+    String secret = "0123456789abcdefXYZ";
+    String token = redactor.redactHeader("x-api-key", secret);
+    Redactor scoped = redactor.withCredentials(captureHeader("authorization", "Bearer " + secret));
+
+    assertThat(scoped.redactText("token:" + secret))
+        .isEqualTo("token:" + token)
+        .doesNotContain(secret);
+    assertThat(scoped.redactText("access_token=" + secret)).isEqualTo("access_token=" + token);
+  }
+
+  @Test
+  void aRedactedSessionCookieDecodesToTheRedactedSessionId() {
+    String sessionId = "8fc253ba-9bd5-457c-b99d-5360a13a6d4f";
+    String cookie = "SESSION=" + Base64.getEncoder().encodeToString(sessionId.getBytes(UTF_8));
+    String token = redactor.redactHeader("cookie", cookie).substring("SESSION=".length());
+
+    assertThat(Base64.getDecoder().decode(token))
+        .asString(UTF_8)
+        .isNotEqualTo(sessionId)
+        .isEqualTo(redactor.withCredentials(captureHeader("cookie", cookie)).redactText(sessionId));
+  }
+
+  @Test
+  void keepsShortCookieValuesAndIdsFromThePath() {
+    RequestCredentials credentials =
+        captureHeader("cookie", "theme=dark; cart=0123456789abcdefXYZ");
+    credentials.removePathValues("/carts/0123456789abcdefXYZ");
+
+    assertThat(redactor.withCredentials(credentials).redactText("dark:0123456789abcdefXYZ"))
+        .isEqualTo("dark:0123456789abcdefXYZ");
+  }
+
+  private RequestCredentials captureHeader(String name, String value) {
+    RequestCredentials credentials = new RequestCredentials();
+    credentials.addHeader(value, redactor.redactHeader(name, value));
+    return credentials;
+  }
+
+  private record User(String name, String password, Map<String, String> details)
+      implements Serializable {}
+
+  @Test
+  void aRedactedJavaObjectStillDeserializes() throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    new ObjectOutputStream(stream)
+        .writeObject(new User("ann", "hunter2", new HashMap<>(Map.of("ssn", "123-45"))));
+
+    assertThat(
+            new ObjectInputStream(
+                    new ByteArrayInputStream(redactor.redactValue(stream.toByteArray())))
+                .readObject())
+        .isEqualTo(
+            new User(
+                "ann",
+                redactor.redactHeader("password", "hunter2"),
+                Map.of("ssn", redactor.redactHeader("ssn", "123-45"))));
   }
 
   @Test

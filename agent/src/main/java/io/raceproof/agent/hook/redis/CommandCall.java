@@ -29,6 +29,7 @@ final class CommandCall implements RedisCall {
   private final RedisRequest request;
   private final Bytes encodedRequest;
   private final Command step;
+  private final RedisRedaction redaction = new RedisRedaction();
   private final @Nullable RedisCommand probe;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
 
@@ -43,7 +44,7 @@ final class CommandCall implements RedisCall {
 
   static @Nullable CommandCall begin(
       RedisEndpoint endpoint, RedisRequest original, boolean mayProbe) {
-    RedisRequest request = RedisRedaction.redactRequest(original);
+    RedisRequest request = new RedisRedaction().redactRequest(original);
     List<Bytes> keys = new ArrayList<>(2);
     for (RedisCommand command : request.commands()) {
       keys.addAll(CommandTable.findKeys(command));
@@ -92,13 +93,13 @@ final class CommandCall implements RedisCall {
     if (reply instanceof RedisValue.ErrorReply error) {
       PreImageSampler.reportRefusal(endpoint, error);
     } else {
-      preImage = RedisRedaction.redactValue(reply);
+      preImage = redaction.redactValue(reply);
     }
   }
 
   @Override
   public void completeCall(RedisValue reply) {
-    emitEvent(RedisRedaction.redactReply(request, reply), Completion.REPLIED);
+    emitEvent(redaction.redactReply(request, reply), Completion.REPLIED);
   }
 
   @Override

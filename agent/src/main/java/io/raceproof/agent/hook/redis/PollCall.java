@@ -30,7 +30,7 @@ final class PollCall implements RedisCall {
 
   PollCall(RedisEndpoint endpoint, RedisPoll poll) {
     this.endpoint = endpoint;
-    this.poll = RedisPoll.of(RedisRedaction.redactCommand(poll.command()));
+    this.poll = RedisPoll.of(new RedisRedaction().redactCommand(poll.command()));
   }
 
   /**
@@ -54,7 +54,7 @@ final class PollCall implements RedisCall {
     PollCall call = anyPollStarted ? LATEST.get() : null;
     RedisValue reply = call == null ? null : call.undeliveredReply.getAndSet(null);
     if (call != null && reply != null) {
-      call.startDelivery(new RedisDelivery(call.poll, RedisRedaction.redactValue(reply)));
+      call.startDelivery(new RedisDelivery(call.poll, new RedisRedaction().redactValue(reply)));
     }
   }
 

@@ -18,19 +18,20 @@ final class RedisRedaction {
       Set.of("HSET", "HMSET", "HSETNX", "HSETEX", "XADD");
   private static final int MAX_FIELD_NAME_LENGTH = 64;
 
-  private RedisRedaction() {}
+  /** That of the sending task, because a reply may arrive on another thread. */
+  private final Redactor redactor = AgentRuntime.getRedactor();
 
-  static RedisRequest redactRequest(RedisRequest request) {
+  RedisRequest redactRequest(RedisRequest request) {
     if (!request.transaction()) {
       return RedisRequest.of(redactCommand(request.commands().get(0)));
     }
     return new RedisRequest(
-        request.commands().stream().map(RedisRedaction::redactCommand).toList(),
+        request.commands().stream().map(this::redactCommand).toList(),
         true,
         request.watchedKeys().stream().map(key -> redactBytes(null, key)).toList());
   }
 
-  static RedisCommand redactCommand(RedisCommand command) {
+  RedisCommand redactCommand(RedisCommand command) {
     List<Bytes> arguments = command.arguments();
     boolean paired = FIELD_WRITES.contains(command.name());
     List<Bytes> redacted = new ArrayList<>(arguments.size());
@@ -41,7 +42,7 @@ final class RedisRedaction {
     return new RedisCommand(command.name(), redacted);
   }
 
-  static RedisValue redactReply(RedisRequest request, RedisValue reply) {
+  RedisValue redactReply(RedisRequest request, RedisValue reply) {
     if (reply instanceof RedisValue.Array replies && request.transaction()) {
       return mapElements(
           replies,
@@ -64,11 +65,11 @@ final class RedisRedaction {
         reply);
   }
 
-  static RedisValue redactValue(RedisValue value) {
+  RedisValue redactValue(RedisValue value) {
     return redactNamedValue(null, value);
   }
 
-  private static RedisValue redactNamedValue(@Nullable Bytes name, RedisValue value) {
+  private RedisValue redactNamedValue(@Nullable Bytes name, RedisValue value) {
     if (value instanceof RedisValue.Array array) {
       return mapElements(
           array,
@@ -79,15 +80,14 @@ final class RedisRedaction {
                       : null,
                   element));
     } else if (value instanceof RedisValue.ErrorReply error) {
-      return new RedisValue.ErrorReply(AgentRuntime.getRedactor().redactText(error.message()));
+      return new RedisValue.ErrorReply(redactor.redactText(error.message()));
     }
     return value instanceof RedisValue.Text text
         ? new RedisValue.Text(redactBytes(name, text.value()))
         : value;
   }
 
-  static Bytes redactBytes(@Nullable Bytes name, Bytes value) {
-    Redactor redactor = AgentRuntime.getRedactor();
+  Bytes redactBytes(@Nullable Bytes name, Bytes value) {
     return Bytes.wrap(
         name == null || name.length() > MAX_FIELD_NAME_LENGTH
             ? redactor.redactValue(value.unwrap())
