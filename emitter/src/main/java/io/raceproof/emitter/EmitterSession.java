@@ -182,6 +182,7 @@ public final class EmitterSession {
   }
 
   private void applyClockReply(Frame.ClockReply reply, long receivedLocalMicros) {
+    clock.setCollectorSpread(reply.spreadMicros());
     long correction =
         clock.applyProbe(reply.sentLocalMicros(), reply.collectorMicros(), receivedLocalMicros);
     if (!clockSynchronized && Math.abs(correction) > HybridClock.MAX_DRAG_MICROS) {

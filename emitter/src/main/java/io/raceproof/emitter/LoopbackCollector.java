@@ -72,7 +72,7 @@ public final class LoopbackCollector implements AutoCloseable {
 
   private Frame answerFrame(Frame frame) {
     if (frame instanceof Frame.ClockProbe probe) {
-      return new Frame.ClockReply(probe.sentLocalMicros(), clock.readMicros());
+      return new Frame.ClockReply(probe.sentLocalMicros(), clock.readMicros(), 0);
     }
     if (frame instanceof Frame.BatchData data) {
       Batch batch = Batch.decode(data.batch());

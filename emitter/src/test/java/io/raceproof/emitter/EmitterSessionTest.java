@@ -214,7 +214,7 @@ class EmitterSessionTest {
       }
       if (frame instanceof Frame.ClockProbe probe) {
         replies.add(
-            new Frame.ClockReply(probe.sentLocalMicros(), nowMicros + collectorOffsetMicros));
+            new Frame.ClockReply(probe.sentLocalMicros(), nowMicros + collectorOffsetMicros, 0));
       } else if (frame instanceof Frame.BatchData data) {
         Batch batch = Batch.decode(data.batch());
         if (behavior == Behavior.REFUSE) {

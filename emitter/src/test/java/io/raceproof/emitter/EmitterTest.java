@@ -47,7 +47,7 @@ class EmitterTest {
             FrameCodec.decodeBody(new ByteReader(Bytes.wrap(input.readNBytes(input.readInt()))));
         Frame reply = new Frame.Welcome(List.of());
         if (frame instanceof Frame.ClockProbe probe) {
-          reply = new Frame.ClockReply(probe.sentLocalMicros(), clock.readLocalMicros());
+          reply = new Frame.ClockReply(probe.sentLocalMicros(), clock.readLocalMicros(), 0);
         } else if (frame instanceof Frame.BatchData data) {
           Batch batch = Batch.decode(data.batch());
           received.addAll(batch.decodeEvents());

@@ -162,6 +162,8 @@ public final class PeerCodec {
     writer.writeVarLong(load.writeDelayMicros());
     writer.writeBoolean(load.overloaded());
     writer.writeVarLong(load.samplingUntilMicros());
+writer.writeLong(progress.clock().wallMicros());
+writer.writeVarLong(progress.clock().leadMicros());
   }
 
   private static PeerMessage.Progress readProgress(ByteReader reader) {
@@ -172,6 +174,6 @@ public final class PeerCodec {
         reader.readLong(),
         reader.readBoolean(),
         new PeerMessage.Load(
-            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()));
+            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()), new PeerMessage.ClockReading(reader.readLong(), reader.readVarLong()));
   }
 }

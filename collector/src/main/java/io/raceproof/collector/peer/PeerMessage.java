@@ -55,7 +55,8 @@ public sealed interface PeerMessage {
       long sealedMicros,
       long neededMicros,
       boolean repairing,
-      Load load)
+      Load load,
+      ClockReading clock)
       implements Fenced {}
 
   /**
@@ -66,6 +67,9 @@ public sealed interface PeerMessage {
    */
   record Load(
       int connectionCount, long writeDelayMicros, boolean overloaded, long samplingUntilMicros) {}
+
+  /** The sender's time, and an upper bound on how far that is ahead of any other collector's. */
+  record ClockReading(long wallMicros, long leadMicros) {}
 
   record CoverageRequest(long epoch, long fromMicros) implements Fenced {}
 

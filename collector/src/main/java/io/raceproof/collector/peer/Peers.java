@@ -25,6 +25,7 @@ public final class Peers {
   private final PeerNetwork network;
   private final Scheduler scheduler;
   private final Map<Long, Report> reports = new HashMap<>();
+  private final PeerClocks clocks = new PeerClocks();
   private ClusterMap map = ClusterMap.EMPTY;
   private Set<Long> activeIncarnations = Set.of();
 
@@ -40,6 +41,10 @@ public final class Peers {
 
   public ClusterMap getMap() {
     return map;
+  }
+
+  public PeerClocks getClocks() {
+    return clocks;
   }
 
   public long getEpoch() {
@@ -80,6 +85,7 @@ public final class Peers {
   }
 
   public void recordProgress(Member sender, PeerMessage.Progress progress) {
+    clocks.addReading(sender.incarnation(), progress.clock(), scheduler.getWallMicros());
     reports.put(sender.incarnation(), new Report(progress, scheduler.getMonotonicMicros()));
   }
 

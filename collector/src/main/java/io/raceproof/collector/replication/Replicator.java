@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replicator {
   private static final int REPAIR_BYTES = 4 << 20;
+
+  /** One tick's copies go to one peer, and new batches wait behind them. */
+  private static final int REPAIR_BYTES_PER_TICK = 512 << 10;
+
   private static final long MAX_COPY_WAIT_MICROS = 2_000_000;
 
   private final BatchLog log;
@@ -164,9 +168,10 @@ public final class Replicator {
     }
     sender.rotateTarget(log.estimateDelayMicros());
     List<LogEntry> entries = new ArrayList<>();
+    long limitBytes = Math.min(REPAIR_BYTES, repairBytesInFlight + REPAIR_BYTES_PER_TICK);
     while (!repairQueue.isEmpty()
         && (repairQueue.getFirst().isDeleted()
-            || (sender.hasTarget() && repairBytesInFlight < REPAIR_BYTES))) {
+            || (sender.hasTarget() && repairBytesInFlight < limitBytes))) {
       LogEntry entry = repairQueue.removeFirst();
       if (entry.isDeleted()) {
         unrepaired.remove(entry);

@@ -20,6 +20,7 @@ public final class HybridClock {
   private final AtomicLong latestMicros = new AtomicLong();
   private volatile long offsetMicros;
   private volatile int uncertaintyMicros = UNSYNCHRONIZED_UNCERTAINTY_MICROS;
+  private volatile long collectorSpreadMicros;
   private long lastProbeMicros;
 
   /** {@code localMicros} must be monotonic, and near the time since the epoch. */
@@ -59,8 +60,16 @@ public final class HybridClock {
         Math.min(peerMicros, readLocalMicros() + offsetMicros + MAX_DRAG_MICROS), Math::max);
   }
 
+  /**
+   * Returns this clock's share of the error between two processes' times. Each follows some collector,
+   * directly or through a peer's message, so each accounts for half of the collectors' spread.
+   */
   public int getUncertaintyMicros() {
-    return uncertaintyMicros;
+    return (int) Math.min(Integer.MAX_VALUE, uncertaintyMicros + collectorSpreadMicros / 2);
+  }
+
+  public void setCollectorSpread(long spreadMicros) {
+    collectorSpreadMicros = spreadMicros;
   }
 
   /**

@@ -29,7 +29,8 @@ public sealed interface Frame {
   /** Asks for the collector's time. It needs no preceding {@link Hello}. */
   record ClockProbe(long sentLocalMicros) implements Frame {}
 
-  record ClockReply(long sentLocalMicros, long collectorMicros) implements Frame {}
+  /** {@code spreadMicros} bounds the difference between the clocks of any two collectors. */
+  record ClockReply(long sentLocalMicros, long collectorMicros, long spreadMicros) implements Frame {}
 
   record BatchData(Bytes batch) implements Frame {}
 

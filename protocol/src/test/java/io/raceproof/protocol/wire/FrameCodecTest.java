@@ -20,7 +20,7 @@ class FrameCodecTest {
         new Frame.Hello(new Origin(-1, "stock", "stock-1", "digest"), 5, 4000, "token"),
         new Frame.Welcome(List.of("a:1", "b:2")),
         new Frame.ClockProbe(7),
-        new Frame.ClockReply(7, 9),
+        new Frame.ClockReply(7, 9, 11),
         new Frame.BatchData(Bytes.ofUtf8("batch")),
         new Frame.Ack(300),
         new Frame.Refused(300, 250, "disk full"),
