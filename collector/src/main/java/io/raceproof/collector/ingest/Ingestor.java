@@ -59,7 +59,11 @@ public final class Ingestor {
     if (frame instanceof Frame.BatchData data && emitterId != null) {
       handleBatch(link, emitterId, Batch.decode(data.batch()));
     } else if (frame instanceof Frame.ClockProbe probe) {
-      link.sendFrame(new Frame.ClockReply(probe.sentLocalMicros(), scheduler.getWallMicros(), peers.getClocks().getSpreadMicros()));
+      link.sendFrame(
+          new Frame.ClockReply(
+              probe.sentLocalMicros(),
+              scheduler.getWallMicros(),
+              peers.getClocks().getSpreadMicros()));
     } else if (frame instanceof Frame.Hello hello && emitterId == null) {
       handleHello(link, hello);
     } else {

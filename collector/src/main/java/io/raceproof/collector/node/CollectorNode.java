@@ -183,7 +183,9 @@ public final class CollectorNode {
                   peers.getMinimum(PeerMessage.Progress::sealedMicros),
                   candidates.getEarliestPinnedMicros()),
               replicator.isRepairing(),
-              admission.getLoad(ingestor.getConnectionCount()), new PeerMessage.ClockReading(scheduler.getWallMicros(), peers.getClocks().getLeadMicros())));
+              admission.getLoad(ingestor.getConnectionCount()),
+              new PeerMessage.ClockReading(
+                  scheduler.getWallMicros(), peers.getClocks().getLeadMicros())));
     }
   }
 

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the differences between the collectors' clocks. A message's receive time minus its send time
- * is the receiver's lead plus the latency, so the recent minimum bounds that lead. Confined to the
- * collector's thread.
+ * Bounds the differences between the collectors' clocks. A message's receive time minus its send
+ * time is the receiver's lead plus the latency, so the recent minimum bounds that lead. Confined to
+ * the collector's thread.
  */
 public final class PeerClocks {
   /** A reading counts for one to two of these, which covers an emitter's probe interval. */
@@ -31,17 +31,22 @@ public final class PeerClocks {
       }
     }
     Peer sender = peers.computeIfAbsent(incarnation, unused -> new Peer());
-    sender.currentLeadMicros = Math.min(sender.currentLeadMicros, wallMicros - reading.wallMicros());
+    sender.currentLeadMicros =
+        Math.min(sender.currentLeadMicros, wallMicros - reading.wallMicros());
     sender.reportedLeadMicros = reading.leadMicros();
   }
 
   /** Returns how far this collector's clock can be ahead of any other. */
   public long getLeadMicros() {
-    return peers.values().stream().mapToLong(peer -> Math.min(peer.currentLeadMicros, peer.previousLeadMicros)).reduce(0, Math::max);
+    return peers.values().stream()
+        .mapToLong(peer -> Math.min(peer.currentLeadMicros, peer.previousLeadMicros))
+        .reduce(0, Math::max);
   }
 
   /** Returns how far any collector's clock can be ahead of any other. */
   public long getSpreadMicros() {
-    return peers.values().stream().mapToLong(peer -> peer.reportedLeadMicros).reduce(getLeadMicros(), Math::max);
+    return peers.values().stream()
+        .mapToLong(peer -> peer.reportedLeadMicros)
+        .reduce(getLeadMicros(), Math::max);
   }
 }

@@ -162,8 +162,8 @@ public final class PeerCodec {
     writer.writeVarLong(load.writeDelayMicros());
     writer.writeBoolean(load.overloaded());
     writer.writeVarLong(load.samplingUntilMicros());
-writer.writeLong(progress.clock().wallMicros());
-writer.writeVarLong(progress.clock().leadMicros());
+    writer.writeLong(progress.clock().wallMicros());
+    writer.writeVarLong(progress.clock().leadMicros());
   }
 
   private static PeerMessage.Progress readProgress(ByteReader reader) {
@@ -174,6 +174,7 @@ writer.writeVarLong(progress.clock().leadMicros());
         reader.readLong(),
         reader.readBoolean(),
         new PeerMessage.Load(
-            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()), new PeerMessage.ClockReading(reader.readLong(), reader.readVarLong()));
+            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()),
+        new PeerMessage.ClockReading(reader.readLong(), reader.readVarLong()));
   }
 }

@@ -21,7 +21,8 @@ class PeerClocksTest {
     HybridClock ahead = synchronizeClock(fast, SKEW_MICROS);
 
     assertThat(ahead.readMicros() - behind.readMicros()).isEqualTo(SKEW_MICROS);
-    assertThat((long) ahead.getUncertaintyMicros() + behind.getUncertaintyMicros()).isEqualTo(SKEW_MICROS + LATENCY_MICROS);
+    assertThat((long) ahead.getUncertaintyMicros() + behind.getUncertaintyMicros())
+        .isEqualTo(SKEW_MICROS + LATENCY_MICROS);
   }
 
   @Test
@@ -34,14 +35,21 @@ class PeerClocksTest {
   @Test
   void spreadFollowsDrift() {
     for (long second = 0; second <= 21; second++) {
-      exchangeReadings(START_MICROS + second * 1_000_000, second == 0 ? 0 : SKEW_MICROS, LATENCY_MICROS);
+      exchangeReadings(
+          START_MICROS + second * 1_000_000, second == 0 ? 0 : SKEW_MICROS, LATENCY_MICROS);
     }
     assertThat(slow.getSpreadMicros()).isEqualTo(SKEW_MICROS + LATENCY_MICROS);
   }
 
   private void exchangeReadings(long nowMicros, long skewMicros, long latencyMicros) {
-    fast.addReading(1, new ClockReading(nowMicros, slow.getLeadMicros()), nowMicros + skewMicros + latencyMicros);
-    slow.addReading(2, new ClockReading(nowMicros + skewMicros, fast.getLeadMicros()), nowMicros + latencyMicros);
+    fast.addReading(
+        1,
+        new ClockReading(nowMicros, slow.getLeadMicros()),
+        nowMicros + skewMicros + latencyMicros);
+    slow.addReading(
+        2,
+        new ClockReading(nowMicros + skewMicros, fast.getLeadMicros()),
+        nowMicros + latencyMicros);
   }
 
   private static HybridClock synchronizeClock(PeerClocks collector, long offsetMicros) {

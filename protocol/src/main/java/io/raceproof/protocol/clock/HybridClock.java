@@ -61,8 +61,9 @@ public final class HybridClock {
   }
 
   /**
-   * Returns this clock's share of the error between two processes' times. Each follows some collector,
-   * directly or through a peer's message, so each accounts for half of the collectors' spread.
+   * Returns this clock's share of the error between two processes' times. Each follows some
+   * collector, directly or through a peer's message, so each accounts for half of the collectors'
+   * spread.
    */
   public int getUncertaintyMicros() {
     return (int) Math.min(Integer.MAX_VALUE, uncertaintyMicros + collectorSpreadMicros / 2);

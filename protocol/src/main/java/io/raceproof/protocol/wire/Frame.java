@@ -30,7 +30,8 @@ public sealed interface Frame {
   record ClockProbe(long sentLocalMicros) implements Frame {}
 
   /** {@code spreadMicros} bounds the difference between the clocks of any two collectors. */
-  record ClockReply(long sentLocalMicros, long collectorMicros, long spreadMicros) implements Frame {}
+  record ClockReply(long sentLocalMicros, long collectorMicros, long spreadMicros)
+      implements Frame {}
 
   record BatchData(Bytes batch) implements Frame {}
 

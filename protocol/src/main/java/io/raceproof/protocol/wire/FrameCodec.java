@@ -62,7 +62,8 @@ public final class FrameCodec {
       case HELLO -> readHello(reader);
       case WELCOME -> new Frame.Welcome(reader.readList(reader::readString));
       case CLOCK_PROBE -> new Frame.ClockProbe(reader.readLong());
-      case CLOCK_REPLY -> new Frame.ClockReply(reader.readLong(), reader.readLong(), reader.readVarLong());
+      case CLOCK_REPLY ->
+          new Frame.ClockReply(reader.readLong(), reader.readLong(), reader.readVarLong());
       case BATCH_DATA -> new Frame.BatchData(reader.readBytes());
       case ACK -> new Frame.Ack(reader.readVarLong());
       case REFUSED ->
@@ -102,7 +103,7 @@ public final class FrameCodec {
       writer.writeByte(CLOCK_REPLY);
       writer.writeLong(reply.sentLocalMicros());
       writer.writeLong(reply.collectorMicros());
-writer.writeVarLong(reply.spreadMicros());
+      writer.writeVarLong(reply.spreadMicros());
     } else if (frame instanceof Frame.BatchData data) {
       writer.writeByte(BATCH_DATA);
       writer.writeBytes(data.batch());
