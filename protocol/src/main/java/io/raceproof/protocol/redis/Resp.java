@@ -31,7 +31,7 @@ public final class Resp {
     return values.get(0);
   }
 
-  static List<RedisValue> decodeValues(Bytes bytes) {
+  public static List<RedisValue> decodeValues(Bytes bytes) {
     ByteArrayInputStream input = new ByteArrayInputStream(bytes.unwrap());
     List<RedisValue> values = new ArrayList<>();
     try {

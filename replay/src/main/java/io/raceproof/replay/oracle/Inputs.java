@@ -1,11 +1,16 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.kafka.KafkaOperation;
+import io.raceproof.protocol.rabbitmq.RabbitOperation;
 import io.raceproof.protocol.redis.RedisDelivery;
+import io.raceproof.protocol.redis.RedisPoll;
+import io.raceproof.protocol.redis.Resp;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
@@ -15,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The data that enters an experiment from outside: its requests, deliveries and seed. */
@@ -49,16 +55,8 @@ final class Inputs {
       if (event.kind() != EventKind.ENTRY) {
         continue;
       }
-      if (event.operation().protocol() == Protocol.REDIS) {
-        RedisDelivery.fromBytes(event.operation().request()).getMessages().stream()
-            .flatMap(message -> Stream.of(message.identity(), message.detail()))
-            .flatMap(content -> Text.parseFields(Text.decodeBytes(content)).stream())
-            .flatMap(field -> Text.splitTokens(field.value()))
-            .forEach(requestTokens::add);
-      } else if (event.operation().protocol() != Protocol.HTTP) {
-        Text.splitTokens(Text.decodeRequest(event))
-            .filter(Text::containsDigit)
-            .forEach(requestTokens::add);
+      if (event.operation().protocol() != Protocol.HTTP) {
+        streamMessageValues(event).flatMap(Text::splitTokens).forEach(requestTokens::add);
       } else if (step.execution() == RunStep.Execution.INJECTED) {
         addRequest(RecordedRequest.decode(event.operation().request()), pathParameters);
       }
@@ -109,6 +107,43 @@ final class Inputs {
   String generalizeText(String text) {
     return Text.replaceTokens(
         text, token -> isRequestToken(token) || Text.containsDigit(token) ? "{}" : token);
+  }
+
+  private static Stream<String> streamMessageValues(Event delivery) {
+    Bytes request = delivery.operation().request();
+    return switch (delivery.operation().protocol()) {
+      case REDIS ->
+          RedisDelivery.fromBytes(request).getMessages().stream()
+              .flatMap(Inputs::streamContent)
+              .flatMap(Inputs::streamValues);
+      case KAFKA ->
+          KafkaOperation.fromOperation(delivery.operation()).records().stream()
+              .flatMap(
+                  message ->
+                      Stream.concat(
+                          Stream.ofNullable(message.key()), Stream.ofNullable(message.value())))
+              .flatMap(Inputs::streamValues);
+      case RABBITMQ ->
+          streamValues(RabbitOperation.fromOperation(delivery.operation()).message().body());
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns a stream entry's values, or else the list element or member. */
+  private static Stream<Bytes> streamContent(RedisPoll.Message message) {
+    if (!message.detail().toUtf8().startsWith("*")) {
+      return Stream.of(message.identity());
+    }
+    List<Bytes> fieldsAndValues = Resp.decodeValues(message.detail()).get(0).flattenLeaves();
+    return IntStream.range(0, fieldsAndValues.size() / 2)
+        .mapToObj(index -> fieldsAndValues.get(2 * index + 1));
+  }
+
+  private static Stream<String> streamValues(Bytes content) {
+    String text = Text.decodeBytes(content);
+    return Text.parseDocument(text).isPresent()
+        ? Text.parseFields(text).stream().map(Text.Field::value)
+        : Stream.of(text);
   }
 
   private void addRequest(RecordedRequest request, List<String> pathParameters) {

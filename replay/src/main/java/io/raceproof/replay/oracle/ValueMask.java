@@ -35,6 +35,7 @@ final class ValueMask {
               + "|(?<epochSeconds>\\d{10})(?:\\d{3}){0,3}(?:\\.\\d+)?(?![A-Za-z0-9])"
               + "|(?<prefix>[A-Za-z]*)(?<number>\\d+)(?![A-Za-z0-9])"
               + "|[A-Za-z0-9]+");
+  private static final int UUID_VERSION_INDEX = 14;
   private static final int MIN_RANDOM_TOKEN_LENGTH = 6;
   private static final long MAX_CLOCK_DISTANCE_SECONDS = Duration.ofDays(730).toSeconds();
 
@@ -134,8 +135,9 @@ final class ValueMask {
         && allocatedIds.contains(match.group("number").replaceFirst("^0+", ""))) {
       return match.group("prefix") + ID;
     }
+    // A UUID of version 3 or 5 is a hash of a name, so it is as stable as that name.
     boolean random =
-        match.group("uuid") != null
+        (match.group("uuid") != null && "35".indexOf(token.charAt(UUID_VERSION_INDEX)) < 0)
             || (token.length() >= MIN_RANDOM_TOKEN_LENGTH
                 && randomText.contains(token.toLowerCase(Locale.ROOT)));
     return random && !inputs.isPreexisting(token) ? ID : token;

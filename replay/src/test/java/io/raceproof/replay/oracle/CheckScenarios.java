@@ -5,7 +5,9 @@ import static io.raceproof.replay.oracle.ModelScenario.createTwin;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.finding.Harm;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -157,7 +159,11 @@ final class CheckScenarios {
                   if (unused) {
                     client.set("used:c1", "yes");
                   }
-                  client.set("order:" + user + "#total", unused ? 90 : 100);
+                  client.set(
+                      "order:"
+                          + UUID.nameUUIDFromBytes(user.getBytes(StandardCharsets.UTF_8))
+                          + "#total",
+                      unused ? 90 : 100);
                   return "ok";
                 }),
         createBug("first-order discount", Harm.STALE_CHECK)
