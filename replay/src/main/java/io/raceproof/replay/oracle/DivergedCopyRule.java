@@ -21,43 +21,37 @@ final class DivergedCopyRule implements HarmRule {
 
   /** Finds a copy filled from a stale read after the source's writer evicted or refreshed it. */
   private static Optional<Judgment> findStaleFill(Comparison comparison) {
-    MaskedRun suspect = comparison.suspect();
     return HarmRule.selectMostSevere(
-        comparison.listNovelCells().stream()
-            .map(
-                cell ->
-                    suspect
-                        .findLastWrite(cell)
-                        .filter(fill -> followsMiss(suspect, fill))
-                        .flatMap(
-                            fill ->
-                                findSourceRead(suspect, fill)
-                                    .filter(
-                                        stale ->
-                                            isFilledAsAlone(comparison, stale, cell)
-                                                && evictsCopy(suspect, stale.getWriter(), fill)
-                                                && suspect
-                                                    .streamWrites(stale.getReader())
-                                                    .noneMatch(stale.read()::overlaps))
-                                    .map(
-                                        stale -> {
-                                          DiagnosisBuilder diagnosis =
-                                              new DiagnosisBuilder(comparison);
-                                          diagnosis.blameAccess(
-                                              fill, ScheduleStep.Mark.HARMFUL_WRITE);
-                                          diagnosis.markAccess(
-                                              stale.read(), ScheduleStep.Mark.STALE_READ);
-                                          return diagnosis.build(
-                                              Harm.DIVERGED_COPY,
-                                              Phrases.describeCode(fill)
-                                                  + " filled "
-                                                  + fill.getName()
-                                                  + " from a stale read of "
-                                                  + stale.read().getName()
-                                                  + " after its invalidation, so "
-                                                  + Phrases.describeEnding(
-                                                      cell, suspect, comparison.listSerialRuns()));
-                                        }))));
+        comparison.listNovelCells().stream().map(cell -> judgeLastFill(comparison, cell)));
+  }
+
+  private static Optional<Judgment> judgeLastFill(Comparison comparison, Cell cell) {
+    MaskedRun suspect = comparison.suspect();
+    StepAccess fill = suspect.findLastWrite(cell).orElse(null);
+    if (fill == null || !followsMiss(suspect, fill)) {
+      return Optional.empty();
+    }
+    return findSourceRead(suspect, fill)
+        .filter(stale -> isFilledAsAlone(comparison, stale, cell))
+        .filter(stale -> evictsCopy(suspect, stale.getWriter(), fill))
+        .filter(stale -> suspect.streamWrites(stale.getReader()).noneMatch(stale.read()::overlaps))
+        .map(stale -> diagnoseStaleFill(comparison, stale.read(), fill, cell));
+  }
+
+  private static Judgment diagnoseStaleFill(
+      Comparison comparison, StepAccess read, StepAccess fill, Cell cell) {
+    DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
+    diagnosis.blameAccess(fill, ScheduleStep.Mark.HARMFUL_WRITE);
+    diagnosis.markAccess(read, ScheduleStep.Mark.STALE_READ);
+    return diagnosis.build(
+        Harm.DIVERGED_COPY,
+        Phrases.describeCode(fill)
+            + " filled "
+            + fill.getName()
+            + " from a stale read of "
+            + read.getName()
+            + " after its invalidation, so "
+            + Phrases.describeEnding(cell, comparison.suspect(), comparison.listSerialRuns()));
   }
 
   /**
@@ -66,16 +60,7 @@ final class DivergedCopyRule implements HarmRule {
   private static Optional<StaleRead> findSourceRead(MaskedRun run, StepAccess fill) {
     return run.streamAccesses(fill.getActor())
         .filter(read -> read.isPlainRead() && read.index() < fill.index() && !read.overlaps(fill))
-        .flatMap(
-            read ->
-                run.streamAccesses()
-                    .filter(
-                        write ->
-                            write.isWrite()
-                                && write.index() > read.index()
-                                && !write.hasSameActor(read)
-                                && write.overlaps(read))
-                    .map(write -> new StaleRead(read, write)))
+        .flatMap(read -> StaleRead.streamInvalidations(run, read))
         .findFirst();
   }
 
@@ -101,42 +86,47 @@ final class DivergedCopyRule implements HarmRule {
 
   /** Finds two keys to which each actor writes one value, and whose last writers differ. */
   private static Optional<Judgment> findCrossedWrites(Comparison comparison) {
-    MaskedRun suspect = comparison.suspect();
-    List<MaskedRun> serialRuns = comparison.listSerialRuns();
     List<Cell> contested =
-        suspect
+        comparison
+            .suspect()
             .cells()
             .streamCells()
-            .filter(
-                cell ->
-                    !cell.counted()
-                        && comparison.roles().isBusiness(cell.getKey())
-                        && serialRuns.stream()
-                            .anyMatch(run -> !run.cells().agreesOn(cell, suspect.cells()))
-                        && serialRuns.stream()
-                            .anyMatch(run -> run.cells().agreesOn(cell, suspect.cells())))
-            .filter(
-                cell ->
-                    suspect
-                            .streamWrites(cell)
-                            .filter(StepAccess::isOverwrite)
-                            .map(StepAccess::getActor)
-                            .distinct()
-                            .count()
-                        > 1)
+            .filter(cell -> isContested(comparison, cell))
             .toList();
     return HarmRule.selectMostSevere(
         contested.stream()
             .flatMap(
                 source ->
                     contested.stream()
-                        .filter(
-                            copy ->
-                                !copy.getKey().equals(source.getKey())
-                                    && !haveEqualValues(suspect, source, copy)
-                                    && serialRuns.stream()
-                                        .allMatch(run -> haveEqualValues(run, source, copy)))
+                        .filter(copy -> differOnlyInSuspect(comparison, source, copy))
                         .map(copy -> judgeDisagreement(comparison, source, copy))));
+  }
+
+  /**
+   * Whether several actors overwrite {@code cell}, and it ends as in some serial runs but not all.
+   */
+  private static boolean isContested(Comparison comparison, Cell cell) {
+    MaskedRun suspect = comparison.suspect();
+    List<MaskedRun> serialRuns = comparison.listSerialRuns();
+    return !cell.counted()
+        && comparison.roles().isBusiness(cell.getKey())
+        && serialRuns.stream().anyMatch(run -> !run.cells().agreesOn(cell, suspect.cells()))
+        && serialRuns.stream().anyMatch(run -> run.cells().agreesOn(cell, suspect.cells()))
+        && countOverwriters(suspect, cell) > 1;
+  }
+
+  private static long countOverwriters(MaskedRun run, Cell cell) {
+    return run.streamWrites(cell)
+        .filter(StepAccess::isOverwrite)
+        .map(StepAccess::getActor)
+        .distinct()
+        .count();
+  }
+
+  private static boolean differOnlyInSuspect(Comparison comparison, Cell source, Cell copy) {
+    return !copy.getKey().equals(source.getKey())
+        && !haveEqualValues(comparison.suspect(), source, copy)
+        && comparison.listSerialRuns().stream().allMatch(run -> haveEqualValues(run, source, copy));
   }
 
   private static Optional<Judgment> judgeDisagreement(

@@ -1,6 +1,7 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.finding.Harm;
@@ -13,51 +14,59 @@ import java.util.Optional;
 final class IgnoredConflictRule implements HarmRule {
   @Override
   public Optional<Judgment> evaluate(Comparison comparison) {
-    MaskedRun suspect = comparison.suspect();
-    List<MaskedRun> serialRuns = comparison.listSerialRuns();
     return HarmRule.selectMostSevere(
-        suspect
+        comparison
+            .suspect()
             .streamAccesses()
-            .filter(
-                claim ->
-                    claim.getType() == AccessType.FAILED_CLAIM
-                        && comparison.roles().isOrderSensitive(suspect.maskKey(claim))
-                        && serialRuns.stream()
-                            .allMatch(
-                                run -> run.streamWrites(claim.getActor()).anyMatch(claim::repeats)))
-            .filter(
-                claim ->
-                    comparison
-                        .findRun(List.of(claim.getActor()))
-                        .filter(solo -> actsIdentically(suspect, solo, claim.getActor()))
-                        .isPresent())
-            .filter(
-                claim ->
-                    serialRuns.stream()
-                        .allMatch(
-                            run ->
-                                comparison
-                                    .streamBusinessDifferences(suspect, run)
-                                    .anyMatch(cell -> suspect.coversCell(claim, cell))))
-            .map(
-                claim ->
-                    comparison
-                        .streamBusinessDifferences(suspect, serialRuns.get(0))
-                        .filter(cell -> suspect.coversCell(claim, cell))
-                        .findFirst()
-                        .map(
-                            cell -> {
-                              DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
-                              diagnosis.blameAccess(claim, ScheduleStep.Mark.LOST_WRITE);
-                              return diagnosis.build(
-                                  Harm.LOST_UPDATE,
-                                  "An update to "
-                                      + claim.getName()
-                                      + " was lost: "
-                                      + Phrases.describeCode(claim)
-                                      + " ignored that its conditional write failed, so "
-                                      + Phrases.describeEnding(cell, suspect, serialRuns));
-                            })));
+            .filter(claim -> failsOnlyInSuspect(comparison, claim))
+            .filter(claim -> isFailureIgnored(comparison, claim))
+            .map(claim -> judgeClaim(comparison, claim)));
+  }
+
+  private static boolean failsOnlyInSuspect(Comparison comparison, StepAccess claim) {
+    return claim.getType() == AccessType.FAILED_CLAIM
+        && comparison.roles().isOrderSensitive(comparison.suspect().maskKey(claim))
+        && comparison.listSerialRuns().stream()
+            .allMatch(run -> run.streamWrites(claim.getActor()).anyMatch(claim::repeats));
+  }
+
+  private static boolean isFailureIgnored(Comparison comparison, StepAccess claim) {
+    return comparison
+        .findRun(List.of(claim.getActor()))
+        .filter(solo -> actsIdentically(comparison.suspect(), solo, claim.getActor()))
+        .isPresent();
+  }
+
+  /** Reports a lost update if the resource of {@code claim} differs from every serial run. */
+  private static Optional<Judgment> judgeClaim(Comparison comparison, StepAccess claim) {
+    List<MaskedRun> serialRuns = comparison.listSerialRuns();
+    if (serialRuns.stream().anyMatch(run -> findDifferingCell(comparison, run, claim).isEmpty())) {
+      return Optional.empty();
+    }
+    return findDifferingCell(comparison, serialRuns.get(0), claim)
+        .map(cell -> diagnoseLoss(comparison, claim, cell));
+  }
+
+  private static Optional<Cell> findDifferingCell(
+      Comparison comparison, MaskedRun serialRun, StepAccess claim) {
+    MaskedRun suspect = comparison.suspect();
+    return comparison
+        .streamBusinessDifferences(suspect, serialRun)
+        .filter(cell -> suspect.coversCell(claim, cell))
+        .findFirst();
+  }
+
+  private static Judgment diagnoseLoss(Comparison comparison, StepAccess claim, Cell cell) {
+    DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
+    diagnosis.blameAccess(claim, ScheduleStep.Mark.LOST_WRITE);
+    return diagnosis.build(
+        Harm.LOST_UPDATE,
+        "An update to "
+            + claim.getName()
+            + " was lost: "
+            + Phrases.describeCode(claim)
+            + " ignored that its conditional write failed, so "
+            + Phrases.describeEnding(cell, comparison.suspect(), comparison.listSerialRuns()));
   }
 
   /**
@@ -74,21 +83,20 @@ final class IgnoredConflictRule implements HarmRule {
         .filter(step -> step.actorIndex() == actor)
         .map(RunStep::event)
         .filter(event -> event.operation().protocol() != Protocol.RUNTIME)
-        .map(
-            event ->
-                event.kind() == EventKind.ENTRY && Responses.isHttp(event.operation())
-                    ? Responses.decodeResponse(event.operation())
-                        .map(
-                            response ->
-                                response.status()
-                                    + " "
-                                    + Text.decodeBytes(response.body().content()))
-                        .orElse("")
-                    : event.kind() == EventKind.COMMAND
-                        ? Text.decodeRequest(event)
-                        : event.site().frames().toString())
+        .map(IgnoredConflictRule::describeOutput)
         .map(run.mask()::maskText)
         .sorted()
         .toList();
+  }
+
+  private static String describeOutput(Event event) {
+    if (event.kind() == EventKind.ENTRY && Responses.isHttp(event.operation())) {
+      return Responses.decodeResponse(event.operation())
+          .map(response -> response.status() + " " + Text.decodeBytes(response.body().content()))
+          .orElse("");
+    }
+    return event.kind() == EventKind.COMMAND
+        ? Text.decodeRequest(event)
+        : event.site().frames().toString();
   }
 }

@@ -2,6 +2,7 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
 import java.math.BigDecimal;
@@ -29,28 +30,9 @@ final class LostUpdateRule implements HarmRule {
       findHarmedCell(comparison, overwrite)
           .ifPresent(
               cell -> {
-                diagnosis.markAccess(overwrite.lost, ScheduleStep.Mark.LOST_WRITE);
-                diagnosis.blameSection(overwrite.stale.read(), ScheduleStep.Mark.STALE_READ);
-                diagnosis.blameAccess(overwrite.write, ScheduleStep.Mark.HARMFUL_WRITE);
-                if (overwrite.lost.isOverwrite()) {
-                  suspect
-                      .streamAccesses(overwrite.lost.getActor())
-                      .filter(
-                          read ->
-                              read.isPlainRead()
-                                  && read.index() < overwrite.lost.index()
-                                  && read.overlaps(overwrite.lost))
-                      .reduce((earlier, later) -> later)
-                      .ifPresent(read -> diagnosis.blameSection(read, ScheduleStep.Mark.NONE));
-                }
+                blameOverwrite(diagnosis, suspect, overwrite);
                 diagnosis.markHarmedCell(cell);
-                summaries.add(
-                    "An update to "
-                        + overwrite.lost.getName()
-                        + " was lost: "
-                        + Phrases.describeCode(overwrite.write)
-                        + " replaced it after a stale read, so "
-                        + Phrases.describeEnding(cell, suspect, comparison.listSerialRuns()));
+                summaries.add(describeLoss(comparison, overwrite, cell));
               });
     }
     return summaries.stream()
@@ -58,31 +40,53 @@ final class LostUpdateRule implements HarmRule {
         .map(summary -> diagnosis.build(Harm.LOST_UPDATE, summary));
   }
 
+  private static void blameOverwrite(
+      DiagnosisBuilder diagnosis, MaskedRun suspect, Overwrite overwrite) {
+    StepAccess lost = overwrite.lost;
+    diagnosis.markAccess(lost, ScheduleStep.Mark.LOST_WRITE);
+    diagnosis.blameSection(overwrite.stale.read(), ScheduleStep.Mark.STALE_READ);
+    diagnosis.blameAccess(overwrite.write, ScheduleStep.Mark.HARMFUL_WRITE);
+    if (lost.isOverwrite()) {
+      suspect
+          .streamAccesses(lost.getActor())
+          .filter(read -> read.isPlainRead() && read.index() < lost.index() && read.overlaps(lost))
+          .reduce((earlier, later) -> later)
+          .ifPresent(read -> diagnosis.blameSection(read, ScheduleStep.Mark.NONE));
+    }
+  }
+
+  private static String describeLoss(Comparison comparison, Overwrite overwrite, Cell cell) {
+    return "An update to "
+        + overwrite.lost.getName()
+        + " was lost: "
+        + Phrases.describeCode(overwrite.write)
+        + " replaced it after a stale read, so "
+        + Phrases.describeEnding(cell, comparison.suspect(), comparison.listSerialRuns());
+  }
+
   /** Lists the suspect run's overwrites, those of the key that was read first. */
   private static List<Overwrite> listOverwrites(Comparison comparison) {
-    MaskedRun suspect = comparison.suspect();
-    return StaleRead.listAll(suspect).stream()
-        .flatMap(
-            stale ->
-                stale
-                    .streamLaterWrites(suspect)
-                    .filter(
-                        write ->
-                            write.isOverwrite() || dependsOnStaleValue(comparison, stale, write))
-                    .flatMap(
-                        write ->
-                            suspect
-                                .streamWrites(stale.getWriter())
-                                .filter(
-                                    lost ->
-                                        lost.index() > stale.read().index()
-                                            && lost.index() < write.index()
-                                            && lost.overlaps(write))
-                                .map(lost -> new Overwrite(stale, lost, write))))
+    return StaleRead.listAll(comparison.suspect()).stream()
+        .flatMap(stale -> streamOverwrites(comparison, stale))
         .sorted(
             Comparator.comparing((Overwrite overwrite) -> !overwrite.isReadModifyWrite())
                 .thenComparing(overwrite -> !overwrite.stale.read().isPlainRead()))
         .toList();
+  }
+
+  private static Stream<Overwrite> streamOverwrites(Comparison comparison, StaleRead stale) {
+    return stale
+        .streamLaterWrites(comparison.suspect())
+        .filter(write -> write.isOverwrite() || dependsOnStaleValue(comparison, stale, write))
+        .flatMap(write -> streamOverwritesBy(comparison.suspect(), stale, write));
+  }
+
+  private static Stream<Overwrite> streamOverwritesBy(
+      MaskedRun run, StaleRead stale, StepAccess write) {
+    return run.streamWrites(stale.getWriter())
+        .filter(lost -> lost.index() > stale.read().index() && lost.index() < write.index())
+        .filter(lost -> lost.overlaps(write))
+        .map(lost -> new Overwrite(stale, lost, write));
   }
 
   /**
@@ -140,47 +144,50 @@ final class LostUpdateRule implements HarmRule {
       Comparison comparison, Overwrite overwrite, Predicate<Cell> overwritten) {
     int reader = overwrite.stale.getReader();
     int writer = overwrite.stale.getWriter();
-    boolean survivesWhenLast =
+    boolean persistsWhenLast =
         comparison
             .findRunAfter(writer, reader)
+            .filter(run -> containsWrite(run, comparison.suspect(), overwrite.lost))
             .filter(
                 run ->
-                    run.streamWrites(writer)
-                            .anyMatch(
-                                write ->
-                                    run.mask()
-                                        .maskResource(write.getResource())
-                                        .overlaps(
-                                            comparison
-                                                .suspect()
-                                                .mask()
-                                                .maskResource(overwrite.lost.getResource())))
-                        && comparison
-                            .streamBusinessDifferences(comparison.suspect(), run)
-                            .anyMatch(overwritten))
+                    comparison
+                        .streamBusinessDifferences(comparison.suspect(), run)
+                        .anyMatch(overwritten))
             .isPresent();
-    // Such as the index entry of the replaced value, which the reader would have deleted.
     Stream<Cell> skippedCleanup =
         comparison.findRunAfter(reader, writer).stream()
-            .flatMap(
-                after ->
-                    comparison
-                        .streamBusinessDifferences(comparison.suspect(), after)
-                        .filter(
-                            cell ->
-                                !after.cells().contains(cell)
-                                    && after
-                                        .streamWrites(cell)
-                                        .anyMatch(write -> write.getActor() == reader)
-                                    && comparison
-                                        .suspect()
-                                        .streamWrites(cell)
-                                        .allMatch(write -> write.getActor() == writer)));
-    return survivesWhenLast
+            .flatMap(after -> streamSkippedCleanup(comparison, after, overwrite.stale));
+    return persistsWhenLast
         ? Stream.concat(comparison.listGains(reader, writer).stream(), skippedCleanup)
             .filter(overwritten.negate())
             .findFirst()
         : Optional.empty();
+  }
+
+  /**
+   * Whether the actor of {@code lost}, a write of {@code suspect}, writes the same resource in
+   * {@code run}.
+   */
+  private static boolean containsWrite(MaskedRun run, MaskedRun suspect, StepAccess lost) {
+    Resource lostResource = suspect.mask().maskResource(lost.getResource());
+    return run.streamWrites(lost.getActor())
+        .anyMatch(write -> run.mask().maskResource(write.getResource()).overlaps(lostResource));
+  }
+
+  /**
+   * Returns the writer's cells that the reader deletes only in the serial run {@code after}, such
+   * as the index entry of the replaced value.
+   */
+  private static Stream<Cell> streamSkippedCleanup(
+      Comparison comparison, MaskedRun after, StaleRead stale) {
+    MaskedRun suspect = comparison.suspect();
+    Predicate<StepAccess> byReader = write -> write.getActor() == stale.getReader();
+    Predicate<StepAccess> byWriter = write -> write.getActor() == stale.getWriter();
+    return comparison
+        .streamBusinessDifferences(suspect, after)
+        .filter(
+            cell -> !after.cells().contains(cell) && after.streamWrites(cell).anyMatch(byReader))
+        .filter(cell -> suspect.streamWrites(cell).allMatch(byWriter));
   }
 
   /**

@@ -20,38 +20,36 @@ final class OrderViolationRule implements HarmRule {
   @Override
   public Optional<Judgment> evaluate(Comparison comparison) {
     List<Integer> issueOrder = comparison.experiment().issueOrder();
-    MaskedRun suspect = comparison.suspect();
     return comparison
         .findRun(issueOrder)
         .filter(run -> issueOrder.size() > 1)
+        .map(reference -> streamReversals(comparison, reference).map(Reversal::judgeOutcome))
+        .flatMap(HarmRule::selectMostSevere);
+  }
+
+  private static Stream<Reversal> streamReversals(Comparison comparison, MaskedRun reference) {
+    List<Integer> issueOrder = comparison.experiment().issueOrder();
+    MaskedRun suspect = comparison.suspect();
+    return suspect
+        .streamAccesses()
+        .filter(late -> late.isWrite() && issueOrder.contains(late.getActor()))
+        .filter(late -> comparison.roles().isBusiness(suspect.maskKey(late)))
         .flatMap(
-            reference ->
-                HarmRule.selectMostSevere(
-                    suspect
-                        .streamAccesses()
-                        .filter(
-                            late ->
-                                late.isWrite()
-                                    && issueOrder.contains(late.getActor())
-                                    && comparison.roles().isBusiness(suspect.maskKey(late)))
-                        .flatMap(
-                            late ->
-                                suspect
-                                    .streamAccesses()
-                                    .filter(
-                                        early ->
-                                            early.index() < late.index()
-                                                && early.overlaps(late)
-                                                && issueOrder.indexOf(early.getActor())
-                                                    > issueOrder.indexOf(late.getActor()))
-                                    .map(
-                                        early -> {
-                                          Reversal reversal =
-                                              new Reversal(comparison, reference, early, late);
-                                          return reversal
-                                              .judgeOverwrite()
-                                              .or(reversal::judgePrematureRead);
-                                        }))));
+            late ->
+                streamEarlyAccesses(suspect, issueOrder, late)
+                    .map(early -> new Reversal(comparison, reference, early, late)));
+  }
+
+  /**
+   * Returns the accesses to the resource of {@code late} that were issued after it but ran before
+   * it.
+   */
+  private static Stream<StepAccess> streamEarlyAccesses(
+      MaskedRun run, List<Integer> issueOrder, StepAccess late) {
+    return run.streamAccesses()
+        .filter(early -> early.index() < late.index() && early.overlaps(late))
+        .filter(
+            early -> issueOrder.indexOf(early.getActor()) > issueOrder.indexOf(late.getActor()));
   }
 
   /**
@@ -62,6 +60,10 @@ final class OrderViolationRule implements HarmRule {
    */
   private record Reversal(
       Comparison comparison, MaskedRun reference, StepAccess early, StepAccess late) {
+    Optional<Judgment> judgeOutcome() {
+      return judgeOverwrite().or(this::judgePrematureRead);
+    }
+
     /** Judges an older value that replaced a newer one. */
     Optional<Judgment> judgeOverwrite() {
       MaskedRun suspect = comparison.suspect();
@@ -85,7 +87,7 @@ final class OrderViolationRule implements HarmRule {
           .min(Comparator.comparing(cell -> Text.containsDigit(suspect.cells().getValue(cell))))
           .map(
               cell ->
-                  diagnose(
+                  diagnoseViolation(
                       "An older write to "
                           + late.getName()
                           + " by "
@@ -94,7 +96,7 @@ final class OrderViolationRule implements HarmRule {
                       cell));
     }
 
-    /** Judges a step that ran before the write that it needs, and failed for good. */
+    /** Judges a step that ran before the write that it needs, and failed permanently. */
     Optional<Judgment> judgePrematureRead() {
       MaskedRun suspect = comparison.suspect();
       boolean retried =
@@ -130,7 +132,7 @@ final class OrderViolationRule implements HarmRule {
                                   cause + ", but " + evidence,
                                   Remedies.declareInvariant(
                                       comparison.roles().unmaskKey(cell.getKey()))))
-                      .orElseGet(() -> diagnose(cause, cell)));
+                      .orElseGet(() -> diagnoseViolation(cause, cell)));
     }
 
     /**
@@ -203,7 +205,7 @@ final class OrderViolationRule implements HarmRule {
           .isPresent();
     }
 
-    private Judgment diagnose(String cause, Cell cell) {
+    private Judgment diagnoseViolation(String cause, Cell cell) {
       DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
       diagnosis.blameAccess(late, ScheduleStep.Mark.OUT_OF_ORDER);
       diagnosis.blameAccess(

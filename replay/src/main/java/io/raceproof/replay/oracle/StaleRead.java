@@ -16,33 +16,17 @@ record StaleRead(StepAccess read, StepAccess write) {
   static List<StaleRead> listAll(MaskedRun run) {
     return run.streamAccesses()
         .filter(read -> read.getType().isRead() && read.getEvent().messages().isEmpty())
-        .flatMap(
-            read ->
-                run.streamAccesses()
-                    .filter(
-                        write ->
-                            write.isWrite()
-                                && write.index() > read.index()
-                                && !write.hasSameActor(read)
-                                && write.overlaps(read))
-                    .filter(
-                        write ->
-                            run.streamAccesses()
-                                .noneMatch(
-                                    again ->
-                                        again.index() > write.index()
-                                            && again.getType().isRead()
-                                            && again.repeats(read)))
-                    .map(write -> new StaleRead(read, write)))
-        .filter(
-            stale ->
-                stale.streamLaterWrites(run).findAny().isPresent()
-                    || run.outsideCalls().stream()
-                        .anyMatch(
-                            call ->
-                                call.step().actorIndex() == stale.getReader()
-                                    && call.index() > stale.write.index()))
+        .flatMap(read -> streamInvalidations(run, read))
+        .filter(stale -> !stale.isRetried(run) && stale.isActedOn(run))
         .toList();
+  }
+
+  /** Pairs {@code read} with each later write to its resource by another actor. */
+  static Stream<StaleRead> streamInvalidations(MaskedRun run, StepAccess read) {
+    return run.streamAccesses()
+        .filter(write -> write.isWrite() && write.index() > read.index())
+        .filter(write -> !write.hasSameActor(read) && write.overlaps(read))
+        .map(write -> new StaleRead(read, write));
   }
 
   int getReader() {
@@ -56,5 +40,19 @@ record StaleRead(StepAccess read, StepAccess write) {
   /** Returns the reader's writes after its value became stale. */
   Stream<StepAccess> streamLaterWrites(MaskedRun run) {
     return run.streamWrites(getReader()).filter(later -> later.index() > write.index());
+  }
+
+  private boolean isRetried(MaskedRun run) {
+    return run.streamAccesses()
+        .filter(again -> again.index() > write.index())
+        .anyMatch(again -> again.getType().isRead() && again.repeats(read));
+  }
+
+  /** Whether the reader wrote or called a third party after its value became stale. */
+  private boolean isActedOn(MaskedRun run) {
+    return streamLaterWrites(run).findAny().isPresent()
+        || run.outsideCalls().stream()
+            .anyMatch(
+                call -> call.step().actorIndex() == getReader() && call.index() > write.index());
   }
 }

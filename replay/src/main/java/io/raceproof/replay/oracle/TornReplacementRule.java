@@ -17,33 +17,35 @@ final class TornReplacementRule implements HarmRule {
             .flatMap(
                 first ->
                     deletions.stream()
-                        .filter(
-                            second ->
-                                second.index() > first.index()
-                                    && !second.hasSameActor(first)
-                                    && second.overlaps(first)
-                                    && comparison
-                                        .awareness()
-                                        .areMutuallyUnaware(first.getActor(), second.getActor()))
-                        .map(
-                            second ->
-                                comparison
-                                    .findWrongCell(cell -> suspect.coversCell(first, cell))
-                                    .map(
-                                        cell -> {
-                                          DiagnosisBuilder diagnosis =
-                                              new DiagnosisBuilder(comparison);
-                                          diagnosis.blameSection(
-                                              first, ScheduleStep.Mark.LOST_WRITE);
-                                          diagnosis.blameSection(second, ScheduleStep.Mark.NONE);
-                                          diagnosis.markHarmedCell(cell);
-                                          return diagnosis.build(
-                                              Harm.LOST_UPDATE,
-                                              "Two requests each replaced "
-                                                  + first.getName()
-                                                  + " in several commands, and it holds parts of both: "
-                                                  + Phrases.describeEnding(
-                                                      cell, suspect, comparison.listSerialRuns()));
-                                        }))));
+                        .filter(second -> areCompeting(comparison, first, second))
+                        .map(second -> judgeDeletions(comparison, first, second))));
+  }
+
+  private static boolean areCompeting(Comparison comparison, StepAccess first, StepAccess second) {
+    return second.index() > first.index()
+        && !second.hasSameActor(first)
+        && second.overlaps(first)
+        && comparison.awareness().areMutuallyUnaware(first.getActor(), second.getActor());
+  }
+
+  private static Optional<Judgment> judgeDeletions(
+      Comparison comparison, StepAccess first, StepAccess second) {
+    return comparison
+        .findWrongCell(cell -> comparison.suspect().coversCell(first, cell))
+        .map(cell -> diagnoseMixture(comparison, first, second, cell));
+  }
+
+  private static Judgment diagnoseMixture(
+      Comparison comparison, StepAccess first, StepAccess second, Cell cell) {
+    DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
+    diagnosis.blameSection(first, ScheduleStep.Mark.LOST_WRITE);
+    diagnosis.blameSection(second, ScheduleStep.Mark.NONE);
+    diagnosis.markHarmedCell(cell);
+    return diagnosis.build(
+        Harm.LOST_UPDATE,
+        "Two requests each replaced "
+            + first.getName()
+            + " in several commands, and it holds parts of both: "
+            + Phrases.describeEnding(cell, comparison.suspect(), comparison.listSerialRuns()));
   }
 }

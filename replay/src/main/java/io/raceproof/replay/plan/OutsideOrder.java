@@ -6,12 +6,14 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The order that the world outside the sandbox may have imposed: whatever went out to it before
@@ -53,13 +55,18 @@ public final class OutsideOrder {
             early ->
                 received.stream()
                     .filter(late -> Events.conflict(early, late))
-                    .allMatch(
-                        late ->
-                            received.stream()
-                                .filter(input -> precedes(input, late))
-                                .flatMap(input -> listEdges(input).stream())
-                                .anyMatch(
-                                    edge -> edge.certain && precedesOutput(early, edge.output))));
+                    .allMatch(late -> isCertainlyOrdered(early, late, received)));
+  }
+
+  /**
+   * Whether a certain edge leads from {@code early} to an input in {@code received} that precedes
+   * {@code late}.
+   */
+  private boolean isCertainlyOrdered(Event early, Event late, List<Event> received) {
+    return received.stream()
+        .filter(input -> precedes(input, late))
+        .flatMap(input -> listEdges(input).stream())
+        .anyMatch(edge -> edge.certain && precedesOutput(early, edge.output));
   }
 
   private static boolean precedesOutput(Event event, Event output) {
@@ -140,32 +147,41 @@ public final class OutsideOrder {
       Event output, List<Event> sent, Event input, List<Event> received) {
     return sent.stream()
         .filter(write -> precedesOutput(write, output))
-        .flatMap(
-            write ->
-                write.accesses().stream()
-                    .filter(
-                        access ->
-                            access.type().isWrite()
-                                && access.after().kind() != ValueSummary.Kind.UNKNOWN)
-                    .flatMap(
-                        written ->
-                            sent.stream()
-                                .filter(event -> event.equals(write) || precedes(event, write))
-                                .flatMap(event -> event.accesses().stream())
-                                .filter(
-                                    seen ->
-                                        seen.resource().equals(written.resource())
-                                            && seen.before().kind() != ValueSummary.Kind.UNKNOWN
-                                            && !restoresValue(sent, seen))))
-        .anyMatch(
+        .flatMap(write -> streamReplacedValues(write, sent))
+        .anyMatch(seen -> isSeenAfter(input, received, seen));
+  }
+
+  /**
+   * Returns the accesses in {@code sent} that saw a value which {@code write} replaced permanently.
+   */
+  private static Stream<Access> streamReplacedValues(Event write, List<Event> sent) {
+    return write.accesses().stream()
+        .filter(
+            access -> access.type().isWrite() && access.after().kind() != ValueSummary.Kind.UNKNOWN)
+        .flatMap(written -> streamAccessesUpTo(write, sent, written.resource()))
+        .filter(
             seen ->
-                received.stream()
-                    .filter(read -> precedes(input, read))
-                    .flatMap(read -> read.accesses().stream())
-                    .anyMatch(
-                        read ->
-                            read.resource().equals(seen.resource())
-                                && read.before().equals(seen.before())));
+                seen.before().kind() != ValueSummary.Kind.UNKNOWN && !restoresValue(sent, seen));
+  }
+
+  private static Stream<Access> streamAccessesUpTo(
+      Event last, List<Event> events, Resource resource) {
+    return events.stream()
+        .filter(event -> event.equals(last) || precedes(event, last))
+        .flatMap(event -> event.accesses().stream())
+        .filter(access -> access.resource().equals(resource));
+  }
+
+  /**
+   * Whether an event of {@code received} that follows {@code input} saw the same value as {@code
+   * seen}.
+   */
+  private static boolean isSeenAfter(Event input, List<Event> received, Access seen) {
+    return received.stream()
+        .filter(read -> precedes(input, read))
+        .flatMap(read -> read.accesses().stream())
+        .anyMatch(
+            read -> read.resource().equals(seen.resource()) && read.before().equals(seen.before()));
   }
 
   /** A lock is absent both before and after its holder runs, so seeing it absent proves nothing. */

@@ -35,11 +35,7 @@ final class RecordedTimeouts {
       boolean observer =
           recording
               .findEvent(expiry.observedBy())
-              .filter(
-                  event ->
-                      event.position().traceId() == command.position().traceId()
-                          && StepKeys.describeSite(0, event)
-                              .equals(StepKeys.describeSite(0, command)))
+              .filter(event -> haveSameTraceAndSite(event, command))
               .isPresent();
       if (observer && hasHolderReached(expiry)) {
         context.stores().fireExpiry(expiry.key());
@@ -55,6 +51,7 @@ final class RecordedTimeouts {
   boolean expiredInProduction(Gate.Timer timer) {
     List<Event> events = recording.getTrace(timer.traceId()).events();
     StepPath task = timer.path().getPrefix(Math.max(0, timer.path().depth() - 1));
+    long minimumMicros = TimeUnit.MICROSECONDS.convert(timer.duration()) / 2;
     return events.stream()
         .filter(
             event ->
@@ -66,26 +63,25 @@ final class RecordedTimeouts {
             next ->
                 next.position().label().unjoined().stream()
                     .filter(branch -> branch.isInside(task))
-                    .anyMatch(
-                        branch -> {
-                          LongSummaryStatistics times =
-                              events.stream()
-                                  .filter(
-                                      event ->
-                                          event.getPath().equals(branch)
-                                              || event.getPath().isInside(branch))
-                                  .flatMapToLong(
-                                      event ->
-                                          LongStream.of(
-                                              event.position().startMicros(),
-                                              event.position().endMicros()))
-                                  .summaryStatistics();
-                          return times.getCount() > 0
-                              && Math.min(times.getMax(), next.position().startMicros())
-                                      - times.getMin()
-                                  >= TimeUnit.MICROSECONDS.convert(timer.duration()) / 2;
-                        }))
+                    .anyMatch(branch -> hasRunFor(minimumMicros, events, branch, next)))
         .isPresent();
+  }
+
+  /**
+   * Whether the {@code events} of {@code branch} span {@code minimumMicros} before {@code next}
+   * starts.
+   */
+  private static boolean hasRunFor(
+      long minimumMicros, List<Event> events, StepPath branch, Event next) {
+    LongSummaryStatistics times =
+        events.stream()
+            .filter(event -> event.getPath().equals(branch) || event.getPath().isInside(branch))
+            .map(Event::position)
+            .flatMapToLong(position -> LongStream.of(position.startMicros(), position.endMicros()))
+            .summaryStatistics();
+    return times.getCount() > 0
+        && Math.min(times.getMax(), next.position().startMicros()) - times.getMin()
+            >= minimumMicros;
   }
 
   /**
@@ -104,15 +100,17 @@ final class RecordedTimeouts {
                             && context.plan().liveSet().contains(event)))
             .toList();
     // The number of attempts to take a lock differs between runs, so occurrences are not compared.
-    return commands.stream()
-        .allMatch(
-            recorded ->
-                log.getCompletedSteps().stream()
-                    .map(RunStep::event)
-                    .anyMatch(
-                        event ->
-                            event.position().traceId() == recorded.position().traceId()
-                                && StepKeys.describeSite(0, event)
-                                    .equals(StepKeys.describeSite(0, recorded))));
+    return commands.stream().allMatch(this::hasCompleted);
+  }
+
+  private boolean hasCompleted(Event recorded) {
+    return log.getCompletedSteps().stream()
+        .map(RunStep::event)
+        .anyMatch(event -> haveSameTraceAndSite(event, recorded));
+  }
+
+  private static boolean haveSameTraceAndSite(Event first, Event second) {
+    return first.position().traceId() == second.position().traceId()
+        && StepKeys.describeSite(0, first).equals(StepKeys.describeSite(0, second));
   }
 }
