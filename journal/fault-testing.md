@@ -60,3 +60,18 @@ Each mechanism was removed from a copy of the build.
   writers' finding, which is what happened in that bug.
 - Bounding `acknowledged` by the events forwarded was wrong: the proxy acknowledges a withheld batch itself, and the emitter reports
   that. The bound is the events sent. `analyzed` is still bounded by those forwarded.
+- Races were first kept apart by keys such as `account:hk`, with the name in the request. Once reports merged across words taken from
+  the request, 54 races rightly became one report, and the test failed. The service now derives the key. The run of seed 106 with 6
+  high ledger samples was this one.
+
+## Rounds
+
+| Build | Faults | Violations |
+|---|---|---|
+| Before deferred candidates were retried | 74 in 8 runs, and 11 real power losses | 556 conflicts without a finding in 5 runs, and 67 after the power losses |
+| With that fix, and a new bound on `acknowledged` | 80 in 8 runs, and 9 real power losses | The total was too high in 58 of 1,658 samples, by up to 7.8%. In one run 7 incomplete findings were overwritten by "an unidentified key" once retention passed. In another, 1 conflict up to 67 s late had none under its key |
+| The same, on starved CPUs | 13 | After a 107 s outage, 60 conflicts about 100 s late had no finding. 12 high ledger samples |
+| With evidence kept and pending events counted once | 13, twice | 6 high ledger samples, by up to 2.2%, then none. Nothing in the ledger changed between the two, so that fault is still there |
+
+A ninth run of the second round (seed 105) was still waiting for the cluster to catch up when its machine was released. It had reached
+its time limit, so it probably had a violation; its result was not kept.
