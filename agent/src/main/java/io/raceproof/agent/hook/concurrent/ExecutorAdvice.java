@@ -44,9 +44,8 @@ final class ExecutorAdvice {
 
   @AtCall(type = POOL, method = "runWorker", call = "run")
   static Runnable bindCommand(@This Runnable command) {
-    Object submitted = Wrappers.unwrapFunction(command);
-    return Forked.bind(
-        command, Forked.isPropagated(submitted.getClass()) ? QUEUED.take(submitted) : null);
+    Object submitted = Forked.findPropagated(command);
+    return Forked.bind(command, submitted == null ? null : QUEUED.take(submitted));
   }
 
   @Before(type = PACKAGE + "ThreadPerTaskExecutor", method = "execute", replaceArgument = 0)

@@ -22,6 +22,8 @@ public class Forked {
   /** The JDK's HTTP client composes with it a number of times that depends on timing. */
   private static final Class<?> IDENTITY_TYPE = Function.identity().getClass();
 
+  private static final ClassLoader PLATFORM_LOADER = ClassLoader.getPlatformClassLoader();
+
   final Object function;
   private final @Nullable Stage stage;
 
@@ -32,9 +34,17 @@ public class Forked {
 
   /** Forks the current task for {@code function}, unless that is a library's internal work. */
   static @Nullable Task forkFor(@Nullable Object function) {
-    return function != null && isPropagated(Wrappers.unwrapFunction(function).getClass())
-        ? Tracer.forkCurrentTask()
-        : null;
+    return function != null && findPropagated(function) != null ? Tracer.forkCurrentTask() : null;
+  }
+
+  /** Returns the submitted object inside {@code function}, or null if it is a library's work. */
+  static @Nullable Object findPropagated(Object function) {
+    // The JDK's HTTP client declares dozens of stages per call, each with a class of its own.
+    if (function.getClass().getClassLoader() == PLATFORM_LOADER) {
+      return null;
+    }
+    Object submitted = Wrappers.unwrapFunction(function);
+    return isPropagated(submitted.getClass()) ? submitted : null;
   }
 
   static boolean isPropagated(Class<?> type) {
