@@ -26,7 +26,7 @@ public final class TaskClock {
 
   private TaskClock(Label fork) {
     branch = fork.path();
-    unjoined = new TreeSet<>(fork.unjoined());
+    unjoined = fork.unjoined().isEmpty() ? new TreeSet<>() : new TreeSet<>(fork.unjoined());
     inexact = fork.inexact();
     truncated = fork.isTruncated();
   }
@@ -57,6 +57,9 @@ public final class TaskClock {
    * Returns the next step's label without taking the step. It follows all that this task has done.
    */
   public synchronized Label peekLabel() {
+    if (unjoined.isEmpty()) {
+      return new Label(branch.appendStep(nextStep), List.of(), inexact);
+    }
     boolean capped = unjoined.size() >= Label.MAX_UNJOINED_COUNT;
     if (unjoinedSnapshot == null) {
       unjoinedSnapshot =
@@ -123,10 +126,10 @@ public final class TaskClock {
     }
     unjoinedSnapshot = null;
     // The joined task may itself have joined an earlier sibling.
-    boolean exact =
-        !last.inexact()
-            && unjoined.headSet(joinedBranch).stream()
-                .allMatch(open -> last.findUnjoinedBranch(open.appendStep(0)).isPresent());
+    boolean exact = !last.inexact();
+    for (StepPath open = unjoined.lower(joinedBranch); exact && open != null; open = unjoined.lower(open)) {
+      exact = last.findUnjoinedBranch(open.appendStep(0)).isPresent();
+    }
     unjoined.addAll(innerBranches);
     inexact |= !exact;
     return exact;

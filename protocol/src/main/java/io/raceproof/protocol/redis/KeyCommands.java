@@ -57,7 +57,7 @@ final class KeyCommands {
         return;
       }
       type = requiresPresence ? type : AccessType.CLAIM;
-    } else if (Stream.of("IFEQ", "IFNE", "IFDEQ", "IFDNE")
+    } else if (command.arguments().size() > 3 && Stream.of("IFEQ", "IFNE", "IFDEQ", "IFDNE")
         .anyMatch(option -> command.hasKeyword(option, 2))) {
       exchange.addEffect(
           new KeyEffect.Opaque(

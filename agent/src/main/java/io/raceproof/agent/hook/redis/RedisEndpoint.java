@@ -15,27 +15,24 @@ import java.util.List;
  * The database that a connection addresses.
  *
  * @param store the store identity
- * @param hostName the DNS name that the client resolved; empty if it used none
+ * @param hints the seed hints of a command without a script or a pre-image
  */
-record RedisEndpoint(InetSocketAddress address, String store, String hostName, int networkId) {
-
+record RedisEndpoint(InetSocketAddress address, String store, RedisSeedHints hints, Bytes encodedHints) {
   static RedisEndpoint of(InetSocketAddress address, int database) {
     String name = address.getHostString();
     String host = address.isUnresolved() ? name : address.getAddress().getHostAddress();
-    return new RedisEndpoint(
-        address,
-        new RedisIdentity(host, address.getPort(), database).toString(),
-        name.equals(host) ? "" : name,
-        !address.isUnresolved() && address.getAddress().isLoopbackAddress() ? LocalNetwork.ID : 0);
+    boolean loopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    RedisSeedHints hints = new RedisSeedHints(name.equals(host) ? "" : name, List.of(), RedisValue.Nil.INSTANCE, loopback ? LocalNetwork.ID : 0);
+    String store = new RedisIdentity(host, address.getPort(), database).toString();
+    return new RedisEndpoint(address, store, hints, hints.toBytes());
   }
 
   /** Returns an operation on this database that has no response. */
   Operation createOperation(Bytes request, Completion completion) {
-    Bytes hints = encodeHints(List.of(), RedisValue.Nil.INSTANCE);
-    return new Operation(Protocol.REDIS, store, request, Bytes.EMPTY, completion, hints);
+    return new Operation(Protocol.REDIS, store, request, Bytes.EMPTY, completion, encodedHints);
   }
 
   Bytes encodeHints(List<Bytes> scripts, RedisValue preImage) {
-    return new RedisSeedHints(hostName, scripts, preImage, networkId).toBytes();
+    return scripts.isEmpty() && preImage.isNil() ? encodedHints : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId()).toBytes();
   }
 }
