@@ -1,6 +1,7 @@
 package io.raceproof.protocol.event;
 
-import java.util.List;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Picks the integer member of a JSON object or form that most likely decides a branch: a quantity,
@@ -15,9 +16,10 @@ final class NumericFeature {
   /** Longer numbers are ids or epoch times. */
   private static final int MAX_DIGIT_COUNT = 9;
 
+  private static final int MAX_SUFFIX_LENGTH = 9;
   private static final int QUANTITY_RANK = 3;
-  private static final List<String> QUANTITY_SUFFIXES =
-      List.of(
+  private static final long[] QUANTITY_SUFFIXES =
+      packSuffixes(
           "stock",
           "quantity",
           "qty",
@@ -31,9 +33,9 @@ final class NumericFeature {
           "units",
           "seats",
           "hand");
-  private static final List<String> VERSION_SUFFIXES =
-      List.of("version", "revision", "sequence", "seq");
-  private static final List<String> IGNORED_SUFFIXES = List.of("id", "account", "sku", "time");
+  private static final long[] VERSION_SUFFIXES =
+      packSuffixes("version", "revision", "sequence", "seq");
+  private static final long[] IGNORED_SUFFIXES = packSuffixes("id", "account", "sku", "time");
 
   private NumericFeature() {}
 
@@ -75,29 +77,37 @@ final class NumericFeature {
   }
 
   private static int rankName(byte[] document, int nameEnd) {
-    if (hasSuffix(document, nameEnd, IGNORED_SUFFIXES)) {
+    long name = packName(document, nameEnd);
+    if (hasSuffix(name, IGNORED_SUFFIXES)) {
       return 0;
     }
-    if (hasSuffix(document, nameEnd, QUANTITY_SUFFIXES)) {
+    if (hasSuffix(name, QUANTITY_SUFFIXES)) {
       return QUANTITY_RANK;
     }
-    return hasSuffix(document, nameEnd, VERSION_SUFFIXES) ? 2 : 1;
+    return hasSuffix(name, VERSION_SUFFIXES) ? 2 : 1;
   }
 
-  /** Compares without regard to the case of ASCII letters. */
-  private static boolean hasSuffix(byte[] document, int end, List<String> suffixes) {
-    for (String suffix : suffixes) {
-      int start = end - suffix.length();
-      int matchedCount = 0;
-      while (start >= 0
-          && matchedCount < suffix.length()
-          && (document[start + matchedCount] | 0x20) == suffix.charAt(matchedCount)) {
-        matchedCount++;
-      }
-      if (matchedCount == suffix.length()) {
+  private static boolean hasSuffix(long packedName, long[] packedSuffixes) {
+    for (long suffix : packedSuffixes) {
+      // A letter's highest bit is set, so the mask covers exactly the suffix's characters.
+      if ((packedName & (-1L >>> Long.numberOfLeadingZeros(suffix))) == suffix) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Each suffix has at most {@link #MAX_SUFFIX_LENGTH} letters. */
+  private static long[] packSuffixes(String... suffixes) {
+    return Arrays.stream(suffixes).mapToLong(suffix -> packName(suffix.getBytes(StandardCharsets.US_ASCII), suffix.length())).toArray();
+  }
+
+  /** Packs the characters before {@code end} in lower case, 7 bits each. Non-ASCII bytes are 0. */
+  private static long packName(byte[] text, int end) {
+    long packed = 0;
+    for (int index = Math.max(0, end - MAX_SUFFIX_LENGTH); index < end; index++) {
+      packed = (packed << 7) | Math.max(0, text[index] | 0x20);
+    }
+    return packed;
   }
 }

@@ -42,7 +42,11 @@ public record RedisCommand(String name, List<Bytes> arguments) {
   }
 
   public Bytes toBytes() {
-    ByteWriter writer = new ByteWriter(64);
+    int capacity = 2 * Resp.MAX_FRAMING_BYTES + name.length();
+    for (Bytes argument : arguments) {
+      capacity += Resp.MAX_FRAMING_BYTES + argument.length();
+    }
+    ByteWriter writer = new ByteWriter(capacity);
     writeTo(writer);
     return writer.toBytes();
   }

@@ -13,12 +13,15 @@ import java.util.List;
 
 /** Reads RESP2 and RESP3, and writes RESP2. Malformed input throws {@link FormatException}. */
 public final class Resp {
+  /** The most that a bulk string adds to its content. */
+  static final int MAX_FRAMING_BYTES = 15;
+
   private static final int MAX_DEPTH = 64;
 
   private Resp() {}
 
   public static Bytes encodeValue(RedisValue value) {
-    ByteWriter writer = new ByteWriter(32);
+    ByteWriter writer = new ByteWriter(MAX_FRAMING_BYTES + (value instanceof RedisValue.Text text ? text.value().length() : 0));
     writeValue(writer, value);
     return writer.toBytes();
   }
