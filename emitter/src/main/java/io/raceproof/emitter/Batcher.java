@@ -38,8 +38,6 @@ final class Batcher {
    * emitterStartMicros}.
    */
   void sealEvents(long emitterStartMicros, boolean last) {
-    Seal previous =
-        previousSeal == null ? new Seal(emitterStartMicros, List.of(), false) : previousSeal;
     // In this order, a command that started before the seal is pending, queued or in a gap.
     long throughMicros = buffer.getClock().readMicros();
     List<Seal.InFlightAccess> inFlight = buffer.listInFlightAccesses();
@@ -50,15 +48,19 @@ final class Batcher {
           throughMicros);
       inFlight = List.of();
     }
-    buffer.drainEvents(
-        event -> {
-          if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
-            finishBatch(previous);
-          }
-          writer.addEvent(event);
-        });
+    encodeEvents(emitterStartMicros);
     previousSeal = new Seal(throughMicros, inFlight, last);
     finishBatch(previousSeal);
+  }
+
+  /**
+   * Encodes the buffered events ahead of the next seal if they fill a batch. A busy service then
+   * loses a CPU for several short intervals instead of one long one.
+   */
+  void encodeBacklog(long emitterStartMicros) {
+    if (buffer.getQueuedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+      encodeEvents(emitterStartMicros);
+    }
   }
 
   /** Returns the ledger of all events up to the latest batch. */
@@ -71,6 +73,18 @@ final class Batcher {
         sampledOutEventCount,
         droppedEventCount,
         outbox.getRefusedEventCount());
+  }
+
+  private void encodeEvents(long emitterStartMicros) {
+    Seal previous =
+        previousSeal == null ? new Seal(emitterStartMicros, List.of(), false) : previousSeal;
+    buffer.drainEvents(
+        event -> {
+          if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+            finishBatch(previous);
+          }
+          writer.addEvent(event);
+        });
   }
 
   private void finishBatch(Seal seal) {

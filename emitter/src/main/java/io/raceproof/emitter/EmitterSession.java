@@ -201,11 +201,12 @@ public final class EmitterSession {
   }
 
   private void sealIfDue(long now) {
+    if (!clockSynchronized || lastSealIssued) {
+      return;
+    }
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;
 
-    if (clockSynchronized
-        && !lastSealIssued
-        && (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() * 2 / 3))) {
+    if (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() * 2 / 3)) {
       // The outbox, the queue and the batches made from one full queue each get a third of the
       // bound.
       if (outbox.getStoredBytes() >= settings.bufferBytes() / 3) {
@@ -214,6 +215,8 @@ public final class EmitterSession {
       batcher.sealEvents(startMicros, closing);
       lastSealIssued = closing;
       nextBatchMicros = now + BATCH_INTERVAL_MICROS - TICK_MICROS / 2;
+    } else if (outbox.getStoredBytes() < settings.bufferBytes() / 3) {
+      batcher.encodeBacklog(startMicros);
     }
   }
 

@@ -105,11 +105,17 @@ public final class EventBuffer {
     return queuedBytes.get();
   }
 
-  /** Removes the events that were queued before this call. Only the emitter's thread calls it. */
+  /** Removes at least the events queued before this call. Only the emitter's thread calls it. */
   void drainEvents(Consumer<Event> consumer) {
-    for (int count = queue.size(); count > 0; count--) {
-      Event event = queue.remove();
-      queuedBytes.addAndGet(-estimateBytes(event));
+    // An event is counted before it is queued, so the count covers every event in the queue.
+    for (long remainingBytes = queuedBytes.get(); remainingBytes > 0; ) {
+      Event event = queue.poll();
+      if (event == null) {
+        return;
+      }
+      long size = estimateBytes(event);
+      remainingBytes -= size;
+      queuedBytes.addAndGet(-size);
       consumer.accept(event);
     }
   }
