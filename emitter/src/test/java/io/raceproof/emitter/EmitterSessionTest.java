@@ -29,12 +29,7 @@ class EmitterSessionTest {
   private long collectorOffsetMicros;
   private Behavior behavior = Behavior.ACKNOWLEDGE;
   private final HybridClock clock = new HybridClock(() -> nowMicros);
-  private final EmitterSession session =
-      new EmitterSession(
-          new EmitterSettings(SampleEvents.ORIGIN, List.of("a:1", "b:1"), null, BUFFER_BYTES),
-          "",
-          clock,
-          new SimulatedCollectors());
+  private EmitterSession session = createSession(BUFFER_BYTES);
 
   private enum Behavior {
     ACKNOWLEDGE,
@@ -173,6 +168,30 @@ class EmitterSessionTest {
     assertThat(getLastSeal().last()).isTrue();
     assertThat(listGaps()).extracting(Gap::cause).containsExactly(Gap.Cause.OVERSIZED_EVENT);
     assertThat(session.getLedger()).isEqualTo(new EmitterLedger(2, 1, 0, 0, 1, 0));
+  }
+
+  @Test
+  void backlogIsSentBeforeTheNextSealWithoutAdvancingIt() {
+    session = createSession(EmitterSettings.DEFAULT_BUFFER_BYTES);
+    advanceMillis(1100);
+    Seal seal = getLastSeal();
+    for (int index = 0; index < 4; index++) {
+      emitWrite("stock:1", 100_000);
+    }
+    advanceMillis(50);
+    assertThat(session.getLedger().acknowledged()).isEqualTo(3);
+    assertThat(getLastSeal()).isEqualTo(seal);
+    advanceMillis(200);
+    assertThat(session.getLedger().acknowledged()).isEqualTo(4);
+    assertThat(getLastSeal().throughMicros()).isEqualTo(nowMicros);
+  }
+
+  private EmitterSession createSession(long bufferBytes) {
+    return new EmitterSession(
+        new EmitterSettings(SampleEvents.ORIGIN, List.of("a:1", "b:1"), null, bufferBytes),
+        "",
+        clock,
+        new SimulatedCollectors());
   }
 
   private void emitWrite(String key, int byteCount) {

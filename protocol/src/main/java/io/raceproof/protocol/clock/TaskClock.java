@@ -127,7 +127,9 @@ public final class TaskClock {
     unjoinedSnapshot = null;
     // The joined task may itself have joined an earlier sibling.
     boolean exact = !last.inexact();
-    for (StepPath open = unjoined.lower(joinedBranch); exact && open != null; open = unjoined.lower(open)) {
+    for (StepPath open = unjoined.lower(joinedBranch);
+        exact && open != null;
+        open = unjoined.lower(open)) {
       exact = last.findUnjoinedBranch(open.appendStep(0)).isPresent();
     }
     unjoined.addAll(innerBranches);

@@ -99,7 +99,9 @@ final class NumericFeature {
 
   /** Each suffix has at most {@link #MAX_SUFFIX_LENGTH} letters. */
   private static long[] packSuffixes(String... suffixes) {
-    return Arrays.stream(suffixes).mapToLong(suffix -> packName(suffix.getBytes(StandardCharsets.US_ASCII), suffix.length())).toArray();
+    return Arrays.stream(suffixes)
+        .mapToLong(suffix -> packName(suffix.getBytes(StandardCharsets.US_ASCII), suffix.length()))
+        .toArray();
   }
 
   /** Packs the characters before {@code end} in lower case, 7 bits each. Non-ASCII bytes are 0. */

@@ -57,8 +57,9 @@ final class KeyCommands {
         return;
       }
       type = requiresPresence ? type : AccessType.CLAIM;
-    } else if (command.arguments().size() > 3 && Stream.of("IFEQ", "IFNE", "IFDEQ", "IFDNE")
-        .anyMatch(option -> command.hasKeyword(option, 2))) {
+    } else if (command.arguments().size() > 3
+        && Stream.of("IFEQ", "IFNE", "IFDEQ", "IFDNE")
+            .anyMatch(option -> command.hasKeyword(option, 2))) {
       exchange.addEffect(
           new KeyEffect.Opaque(
               exchange.getKey(), nil ? AccessType.FAILED_CLAIM : AccessType.CLAIM));

@@ -119,7 +119,9 @@ public final class RedisClassifier {
   /** Whether {@code effect} releases its key if that is a held lock: a deletion or a script. */
   public static boolean isLockRelease(KeyEffect effect) {
     if (effect instanceof KeyEffect.CellAccess cell) {
-      return cell.field() == null && cell.type().isWrite() && cell.after().state() == Cell.State.ABSENT;
+      return cell.field() == null
+          && cell.type().isWrite()
+          && cell.after().state() == Cell.State.ABSENT;
     }
     return effect instanceof KeyEffect.Opaque opaque && opaque.type() == AccessType.UPDATE;
   }

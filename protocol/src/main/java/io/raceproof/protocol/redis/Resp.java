@@ -21,7 +21,10 @@ public final class Resp {
   private Resp() {}
 
   public static Bytes encodeValue(RedisValue value) {
-    ByteWriter writer = new ByteWriter(MAX_FRAMING_BYTES + (value instanceof RedisValue.Text text ? text.value().length() : 0));
+    ByteWriter writer =
+        new ByteWriter(
+            MAX_FRAMING_BYTES
+                + (value instanceof RedisValue.Text text ? text.value().length() : 0));
     writeValue(writer, value);
     return writer.toBytes();
   }

@@ -23,6 +23,9 @@ class ValueSummaryTest {
       {"amount": 12.5, "version": 4} | DOCUMENT | 4
       {"id":9,"at":1800000000000,"points":-2} | DOCUMENT | -2
       {"id":9,"state":"open"} | OPAQUE | 0
+      {"price":5,"seatsRemaining":2} | DOCUMENT | 2
+      {"price":5,"emaining":2} | DOCUMENT | 5
+      {"account":5,"größe":7,"QTY":2} | DOCUMENT | 2
       state=open&balance=70 | DOCUMENT | 70
       """)
   void extractsTheNumericFeature(

@@ -27,6 +27,7 @@ class RedisClassifierTest {
       SET k 7 EX 5      | +OK              | WRITE k UNKNOWN>7
       SET k 7 nx PX 5   | +OK              | CLAIM k ABSENT>7
       SET k 7 NX        | $-1              | FAILED_CLAIM k UNKNOWN>UNKNOWN
+      SET k 7 IFEQ 5    | +OK              | CLAIM k UNKNOWN>UNKNOWN
       SET k 7 GET       | $1 5             | UPDATE k 5>7
       DECRBY k 3        | :-1              | INCREMENT k 2>-1
       HINCRBY k f 2     | :5               | INCREMENT k.f 3>5

@@ -17,12 +17,18 @@ import java.util.List;
  * @param store the store identity
  * @param hints the seed hints of a command without a script or a pre-image
  */
-record RedisEndpoint(InetSocketAddress address, String store, RedisSeedHints hints, Bytes encodedHints) {
+record RedisEndpoint(
+    InetSocketAddress address, String store, RedisSeedHints hints, Bytes encodedHints) {
   static RedisEndpoint of(InetSocketAddress address, int database) {
     String name = address.getHostString();
     String host = address.isUnresolved() ? name : address.getAddress().getHostAddress();
     boolean loopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-    RedisSeedHints hints = new RedisSeedHints(name.equals(host) ? "" : name, List.of(), RedisValue.Nil.INSTANCE, loopback ? LocalNetwork.ID : 0);
+    RedisSeedHints hints =
+        new RedisSeedHints(
+            name.equals(host) ? "" : name,
+            List.of(),
+            RedisValue.Nil.INSTANCE,
+            loopback ? LocalNetwork.ID : 0);
     String store = new RedisIdentity(host, address.getPort(), database).toString();
     return new RedisEndpoint(address, store, hints, hints.toBytes());
   }
@@ -33,6 +39,8 @@ record RedisEndpoint(InetSocketAddress address, String store, RedisSeedHints hin
   }
 
   Bytes encodeHints(List<Bytes> scripts, RedisValue preImage) {
-    return scripts.isEmpty() && preImage.isNil() ? encodedHints : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId()).toBytes();
+    return scripts.isEmpty() && preImage.isNil()
+        ? encodedHints
+        : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId()).toBytes();
   }
 }
