@@ -41,3 +41,7 @@ Of the first 1,500 histories, 8 failed after the ledger fix in log-and-sharding.
   times for consecutive writes.
 - In 5, the checker was wrong. It required every access in a candidate's seconds to have arrived, including a write to another
   key that a seal had announced as in flight, which by design holds only its own key open. It now exempts exactly those.
+
+The checker then also required a candidate for every race acknowledged within the horizon, late or not. Seeds 0 to 9,999
+passed at commit 3b5217a, in 10 minutes on 6 threads. With fsync, the second copy or the defects in coverage replies removed,
+it fails, and `SimulationTest` asserts that.

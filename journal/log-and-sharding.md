@@ -77,3 +77,10 @@ also had 3 MiB buffers. With the default 32 MiB:
 | An overloaded collector sheds the connections above the mean | 82% | 6 |
 
 At ten times capacity only a slice's first second can arrive before its deadline, and this history had no complete candidate.
+With real processes and disks capped at 512 KiB/s, the share was 70%.
+
+## Restarts multiplied the copies
+
+A restarted collector does not know who holds its other copies, so it copies its log again when a peer leaves. After 11 power
+losses in 5 minutes, 80 MB of batches occupied 1.9 GB. A collector now confirms a copy that it already has without writing it,
+which bounds the log at one copy per collector. The network still carries them.

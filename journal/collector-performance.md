@@ -1,0 +1,68 @@
+# Collector cost
+
+## Target and result
+
+The target is 1 million events per CPU-second, and twice Kafka storing the same batches. **Neither is met.** With default JVM
+options the collectors reach about 380,000 and Kafka about 690,000. The best collector run, with other options, reached 570,000.
+
+All runs are `bin/bench ingest` on a 32-core AMD EPYC virtual machine: 3 server processes, 500 connections, 1 million events/s,
+25 s of warm-up and 12 s measured, unless noted. CPU is the server processes' user and system time, without the controllers.
+A figure without a range is one run.
+
+## Roofline
+
+An event is 46 bytes and a third of an access. Estimated from unit costs measured beforehand:
+
+| Work | Per event |
+|---|---|
+| TCP: 46 bytes in, to the peer and in again, and 15 shuffled, at 0.6 ns per byte | 0.07 µs |
+| One wake-up per 500-event batch and one per acknowledgement, at 39 µs on this side | 0.16 µs |
+| Two synced writes, at 0.25 ns per byte into pre-written files | 0.02 µs |
+| Three hash probes per access, at 50 ns | 0.05 µs |
+| Total | 0.3 µs |
+
+The best run took 1.76 µs, six times that.
+
+## Changes
+
+| Change | Gain |
+|---|---|
+| Index ids per segment instead of probing one Bloom filter per batch. A lookup of an old trace touched every batch's filter, at three cache misses each | Finding batches fell from 22% of CPU to 2%. It costs 8 bytes of heap per id instead of 3 |
+| Poll coverage a horizon back, so that old related traces need no second lookup; commit every 100 ms instead of 50; path examples in one array | 432,000 to 469,000 together. The path examples fell from 3.0% of CPU to 1.1% |
+| Merge runs of late batches, reuse coverage replies for 100 ms, filter defects by pattern once | Nothing when healthy. After an overload those paths had taken 63% of CPU; not measured again |
+| Serial collector instead of G1 | About 378,000 to 469,000, on different commits. Not the default: no run was long enough to show that a full collection stays under the 3 s heartbeat timeout |
+| Also a 256 MiB young generation and transparent huge pages | 469,000 to 529,000, and 569,000 after 76 s of warm-up. Not the default: on a busy host both runs with huge pages fell far behind the load |
+
+A run with the parallel collector did not finish within 125 s. The cause is unknown.
+
+The first benchmark result, 101,000 on a busy machine, was mostly an artifact. With 300 emitters the generator used 48 services, so
+each stock key had 19 call sites and hundreds of signatures. Services now number 400 whenever the emitters allow.
+
+## What is left
+
+The profile of the best run is flat.
+
+| Part | Share | Untried remedy |
+|---|---|---|
+| Shards | 33% | Pair on the packed arrays without building records; skip keys that one request touches |
+| Copying into the page cache | 12% | Direct I/O into recycled segments. Lookups and replays would then read the disk |
+| JIT compilation, still after 76 s | 11% | Fewer streams and lambdas on the collector's thread |
+| Lookups and submission for new witness classes | 13% | Decode only the matching events |
+| Garbage collection | 6% | Keep batches in pooled buffers |
+| Splitting batches by partition | 5% | Copy accesses without decoding, and validate them at the shard |
+| Sockets, replication and the rest | 20% | |
+
+## Kafka
+
+Kafka 4.4 gets each batch as one opaque record, sent to its partition's leader with `acks=all`, two replicas and an fsync per
+append. Followers fetch every 100 ms, which gives them a group commit. Leaders have none, so Kafka's cost follows the number of
+batches, and it does no analysis.
+
+| Setting | Kafka | Collectors |
+|---|---|---|
+| 4 partitions per broker, serial collector, huge pages | 629,000; p99 144 ms | 529,000; p99 178 ms |
+| 2 partitions per broker, G1 | 691,000; p99 5.4 s | 378,000; p99 2.0 s |
+| 1 partition per broker; or 2 with two I/O threads | Backlog not stored within the time limit | |
+| 2,500 connections with 100 events per batch, 4 partitions, G1 | 155,000, sustaining only 217,000 events/s | 316,000 at the full rate; p99 200 ms |
+
+The last row is no fair ratio: Kafka was saturated, and more partitions were not tried.
