@@ -43,9 +43,9 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>com.nimbusds</groupId>
-      <artifactId>nimbus-jose-jwt</artifactId>
-      <version>10.5</version>
+      <groupId>org.springframework.security</groupId>
+      <artifactId>spring-security-oauth2-jose</artifactId>
+      <version>6.5.5</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -2,8 +2,6 @@ package com.example.sandboxed;
 
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.jsonwebtoken.Jwts;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +13,12 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import javax.crypto.SecretKey;
+import org.springframework.security.oauth2.jwt.JwtDecoders;
 
 /** Verifies redacted JWTs with real libraries. The tokens expire a minute after the task's time. */
 final class JwtLibraries {
+  private static final String ISSUER = "https://issuer.invalid";
+
   private JwtLibraries() {}
 
   /** Returns the subject that each combination of a library and an algorithm reads. */
@@ -41,7 +42,7 @@ final class JwtLibraries {
         verifyWithAuth0(Algorithm.HMAC256(secret.getEncoded()), hmacToken),
         verifyWithAuth0(Algorithm.RSA256((RSAPublicKey) rsa.getPublic()), rsaToken),
         verifyWithAuth0(Algorithm.ECDSA256((ECPublicKey) ecdsa.getPublic()), ecdsaToken),
-        new DefaultJWTProcessor<SecurityContext>().process(rsaToken, null).getSubject());
+        JwtDecoders.fromIssuerLocation(ISSUER).decode(rsaToken).getSubject());
   }
 
   private static String verifyWithJjwt(KeyPair keys, String token) {
@@ -62,6 +63,7 @@ final class JwtLibraries {
     String token =
         Jwts.builder()
             .subject("7")
+            .issuer(ISSUER)
             .expiration(Date.from(Instant.now().plusSeconds(60)))
             .signWith(key)
             .compact();

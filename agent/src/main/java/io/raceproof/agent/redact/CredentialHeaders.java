@@ -2,6 +2,7 @@ package io.raceproof.agent.redact;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,10 @@ final class CredentialHeaders {
     "x-auth"
   };
 
-  /** Such tokens control concurrency and grant no access; replay needs their order and values. */
-  private static final String[] EXEMPT_NAME_PARTS = {"idempotency", "fenc", "lock-token"};
+  /** Such tokens grant no access by themselves, and replay needs their order and values. */
+  private static final String[] EXEMPT_NAME_PARTS = {
+    "idempotency", "fenc", "lock-token", "csrf", "xsrf"
+  };
 
   private static final Pattern ENCODED_UUID = Pattern.compile("[A-Za-z0-9]{48}");
   private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
@@ -56,8 +59,14 @@ final class CredentialHeaders {
         int semicolonIndex = value.indexOf(';', start);
         int end = semicolonIndex < 0 ? text.length : semicolonIndex;
         int equalsIndex = value.indexOf('=', start);
-        replaceCookie(
-            text, equalsIndex >= 0 && equalsIndex < end ? equalsIndex + 1 : start, end, tokenizer);
+        String cookieName = value.substring(start, Math.max(start, Math.min(equalsIndex, end)));
+        if (!containsAny(cookieName.toLowerCase(Locale.ROOT), EXEMPT_NAME_PARTS)) {
+          replaceCookie(
+              text,
+              equalsIndex >= 0 && equalsIndex < end ? equalsIndex + 1 : start,
+              end,
+              tokenizer);
+        }
         start = name.equals("set-cookie") ? text.length : end + 1;
       }
     } else {

@@ -1,5 +1,6 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.protocol.redis.SpringSessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -72,6 +73,13 @@ public final class Redactor {
   public byte[] redactValue(byte[] value) {
     if (tokenizer == null) {
       return value;
+    }
+    int sessionIdIndex = SpringSessions.findIdIndex(value);
+    if (sessionIdIndex >= 0) {
+      // The request that creates a session has no header with its id.
+      byte[] key = value.clone();
+      tokenizer.replaceText(key, sessionIdIndex, key.length);
+      return key;
     }
     return credentials.replaceOccurrences(
         value, redactFieldsAndCards(redactJwts(value, tokenizer), fields, tokenizer));

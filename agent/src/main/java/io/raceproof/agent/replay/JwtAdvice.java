@@ -11,6 +11,8 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class JwtAdvice {
   private static final String MAC = "javax.crypto.Mac";
+  private static final String SPRING_DISCOVERY =
+      "org.springframework.security.oauth2.jwt.JwtDecoderProviderConfigurationUtils";
   private static final int MAX_INPUT_LENGTH = 64 * 1024;
   private static final Pattern SIGNING_INPUT = Pattern.compile("eyJ[\\w-]++\\.eyJ[\\w-]++");
   private static final WeakIdentityMap<Object, StringBuilder> MAC_INPUTS = new WeakIdentityMap<>();
@@ -76,6 +80,25 @@ final class JwtAdvice {
   @Before(type = "java.security.Signature", method = "verify([B)", skipBody = true)
   static @Nullable Boolean acceptPlaceholder(@Argument(0) byte[] signature) {
     return JwtSignatures.isPlaceholder(signature) ? Boolean.TRUE : null;
+  }
+
+  /** Spring Security requests the metadata of an {@code issuer-uri} at the first token. */
+  @Before(
+      type = SPRING_DISCOVERY,
+      method = "getConfiguration(Ljava/lang/String;",
+      skipBody = true,
+      optional = true)
+  static Map<String, Object> skipDiscovery(@Argument(0) String issuer) {
+    return Map.of("issuer", issuer, "jwks_uri", issuer);
+  }
+
+  @Before(type = SPRING_DISCOVERY, method = "getJWSAlgorithms(", skipBody = true, optional = true)
+  static Set<Object> skipAlgorithmLookup(@Argument(0) Object keySource)
+      throws ReflectiveOperationException {
+    return Set.of(
+        Class.forName("com.nimbusds.jose.JWSAlgorithm", true, keySource.getClass().getClassLoader())
+            .getField("RS256")
+            .get(null));
   }
 
   /**

@@ -35,6 +35,7 @@ public final class ReplayBackend implements Backend {
           "java.util.TimerTask",
           "javax.crypto.Mac",
           "jdk.internal.net.http.",
+          "org.springframework.security.oauth2.jwt.JwtDecoderProvider",
           "sun.nio.ch.N",
           "sun.security.ssl.");
 

@@ -237,6 +237,23 @@ class RedactorTest {
   }
 
   @Test
+  void redactsTheIdInASpringSessionKey() {
+    String sessionId = "8fc253ba-9bd5-457c-b99d-5360a13a6d4f";
+
+    assertThat(redactor.redactValue(("spring:session:sessions:" + sessionId).getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo("spring:session:sessions:" + redactor.redactHeader("x-auth-token", sessionId));
+  }
+
+  @Test
+  void keepsCsrfTokens() {
+    assertThat(redactor.redactHeader("x-csrf-token", "abc")).isEqualTo("abc");
+    assertThat(redactor.redactHeader("cookie", "XSRF-TOKEN=abc; id=secret"))
+        .startsWith("XSRF-TOKEN=abc;")
+        .doesNotContain("secret");
+  }
+
+  @Test
   void keepsIdempotencyKeys() {
     assertThat(redactor.redactHeader("idempotency-token", "order-7")).isEqualTo("order-7");
   }

@@ -67,7 +67,7 @@ public final class RedisClassifier {
     List<Access> accesses = new ArrayList<>(effects.size());
     for (KeyEffect effect : effects) {
       AccessType type = findAccessType(effect);
-      if (type == null) {
+      if (type == null || SpringSessions.isAccessTime(effect)) {
         continue;
       }
       if (type.isWrite() && request.watchedKeys().contains(effect.key())) {

@@ -15,6 +15,13 @@ public final class RedisText {
     if (isPrintable(text)) {
       return text;
     }
+    if (JavaSerialization.isString(bytes.unwrap())) {
+      // RedisTemplate's default key format. The suffix keeps it distinct from the plain key.
+      String content = JavaSerialization.convertToJson(bytes).toUtf8();
+      if (isPrintable(content)) {
+        return content + " (serialized)";
+      }
+    }
     StringBuilder escaped = new StringBuilder();
     for (byte next : bytes.unwrap()) {
       if (next >= ' ' && next != '\\') {

@@ -3,6 +3,7 @@ package io.raceproof.protocol.serial;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.serial.SerializedObject.StringValue;
 import java.io.IOException;
+import java.io.ObjectStreamConstants;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -31,6 +32,10 @@ public final class JavaSerialization {
   /** Whether {@code text}, which has one character for each byte, may embed a stream. */
   public static boolean containsHeader(String text) {
     return text.contains(new String(HEADER, StandardCharsets.ISO_8859_1));
+  }
+
+  public static boolean isString(byte[] value) {
+    return hasHeader(value) && value[HEADER.length] == ObjectStreamConstants.TC_STRING;
   }
 
   /** Returns a serialized object as JSON, and any other or malformed {@code value} unchanged. */

@@ -48,6 +48,20 @@ class RedisClassifierTest {
   }
 
   @Test
+  void aSessionsAccessTimeIsNoAccess() {
+    RedisRequest request =
+        RedisRequest.of(
+            RedisCommand.of(
+                "HMSET", "shop:sessions:7", "lastAccessedTime", "1", "sessionAttr:cart", "mat"));
+    List<KeyEffect> effects =
+        RedisClassifier.findEffects(request, new RedisValue.Text(Bytes.ofUtf8("OK")));
+
+    assertThat(RedisClassifier.listAccesses("store", request, effects))
+        .extracting(access -> access.resource().field())
+        .containsExactly("sessionAttr:cart");
+  }
+
+  @Test
   void watchedTransactionIsACompareAndSet() {
     RedisRequest request =
         new RedisRequest(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.redis.RedisText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -47,6 +49,13 @@ class JavaSerializationTest {
   void rendersScalarsAsPlainText() throws IOException {
     assertThat(convertObject("cart:7")).isEqualTo("cart:7");
     assertThat(convertObject(7L)).isEqualTo("7");
+  }
+
+  @Test
+  void aSerializedRedisKeyKeepsItsPattern() throws IOException {
+    assertThat(
+            KeyPattern.inferPattern(RedisText.escapeBytes(Bytes.wrap(serializeObject("cart:7")))))
+        .isEqualTo("cart:{} (serialized)");
   }
 
   @Test

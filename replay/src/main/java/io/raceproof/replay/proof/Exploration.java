@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
@@ -90,6 +91,7 @@ final class Exploration {
         addDoubt(e.toVerdict());
       }
     }
+    checkRequestsAdmitted();
     return firstDoubt != null
         ? firstDoubt
         : new Verdict.Refuted(
@@ -184,9 +186,24 @@ final class Exploration {
             .anyMatch(
                 access -> !options.recordedBuild || plan.isContested(access.resource().key()));
     if (!reached && firstDoubt == null) {
+      checkRequestsAdmitted();
       throw runner.explainDivergence(
           "In the sandbox, neither request reaches " + plan.contested().key(),
           "give the services in the catalog the settings and credentials that they need");
+    }
+  }
+
+  private void checkRequestsAdmitted() {
+    List<Event> injected =
+        references.values().stream()
+            .flatMap(result -> result.run().steps().stream())
+            .filter(step -> step.execution() == RunStep.Execution.INJECTED)
+            .map(RunStep::event)
+            .toList();
+    Optional<Verdict.Inconclusive> doubt =
+        RejectedRequests.findDoubt(plan.recording().streamEvents().toList(), injected);
+    if (doubt.isPresent() && firstDoubt == null) {
+      throw runner.explainDivergence(doubt.get().reason(), doubt.get().remedy());
     }
   }
 
