@@ -136,7 +136,9 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private Path getPath(long segmentId) {
-    return directory.resolve(String.format(Locale.ROOT, "%018d%s", segmentId, SUFFIX));
+    // String.format took over half of the time of a log replay's reads.
+    String digits = Long.toString(segmentId);
+    return directory.resolve("0".repeat(Math.max(0, 18 - digits.length())) + digits + SUFFIX);
   }
 
   private static void syncDirectory(Path path) throws IOException {

@@ -32,7 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Shuffler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shuffler.class);
-  private static final int MAX_ROUND_COUNT = 4;
+  private static final int MAX_ROUND_COUNT = 16;
+
+  /** Encoding a round blocks the thread that acknowledges batches. */
+  private static final long MAX_ROUND_BYTES = 2 << 20;
+
   private static final long RESEND_MICROS = 1_000_000;
 
   /**
@@ -66,7 +70,7 @@ public final class Shuffler {
     this.peers = peers;
     this.scheduler = platform.scheduler();
     this.queue = new ShuffleQueue(log, platform.createWorker("replay"), settings.getQueueBytes());
-    this.roundBytes = settings.getQueueBytes() / MAX_ROUND_COUNT;
+    this.roundBytes = Math.min(MAX_ROUND_BYTES, settings.getQueueBytes() / MAX_ROUND_COUNT);
   }
 
   /** Sets the listener for owned copies that the log cannot read back. */
