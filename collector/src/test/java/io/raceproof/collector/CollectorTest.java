@@ -19,6 +19,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.wire.Frame;
 import io.raceproof.protocol.wire.FrameCodec;
 import io.raceproof.protocol.witness.Candidate;
@@ -26,7 +27,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -98,10 +98,7 @@ class CollectorTest {
   }
 
   private int startCollector(String id, String token) throws IOException {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = LoopbackPorts.findFreePort();
     Member member =
         new Member(id, collectors.size() + 1, Set.of(Role.COLLECTOR), id, "", "127.0.0.1:" + port);
     DataPort dataPort =

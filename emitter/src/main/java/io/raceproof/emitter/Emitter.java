@@ -2,6 +2,7 @@ package io.raceproof.emitter;
 
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -36,9 +37,7 @@ public final class Emitter implements AutoCloseable {
   }
 
   static Thread createThread(String name, Runnable body) {
-    Thread thread = new Thread(body, THREAD_NAME_PREFIX + name);
-    thread.setDaemon(true);
-    return thread;
+    return DaemonThreads.createThread(THREAD_NAME_PREFIX + name, body);
   }
 
   public EventBuffer getBuffer() {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.wire.Frame;
 import io.raceproof.protocol.wire.FrameCodec;
 import java.io.BufferedInputStream;
@@ -31,7 +32,7 @@ public final class LoopbackCollector implements AutoCloseable {
 
   public LoopbackCollector(Consumer<Batch> consumer) throws IOException {
     this.consumer = consumer;
-    startDaemon(this::acceptConnections);
+    DaemonThreads.startThread("loopback-collector", this::acceptConnections);
   }
 
   public String getAddress() {
@@ -47,7 +48,7 @@ public final class LoopbackCollector implements AutoCloseable {
     try {
       while (true) {
         Socket socket = server.accept();
-        startDaemon(() -> serveEmitter(socket));
+        DaemonThreads.startThread("loopback-collector", () -> serveEmitter(socket));
       }
     } catch (IOException expected) {
       // The collector was closed.
@@ -82,11 +83,5 @@ public final class LoopbackCollector implements AutoCloseable {
       return new Frame.Ack(batch.header().id().sequence());
     }
     return new Frame.Welcome(List.of(getAddress()));
-  }
-
-  private static void startDaemon(Runnable body) {
-    Thread thread = new Thread(body);
-    thread.setDaemon(true);
-    thread.start();
   }
 }

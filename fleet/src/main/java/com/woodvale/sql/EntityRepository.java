@@ -2,6 +2,7 @@ package com.woodvale.sql;
 
 import jakarta.persistence.LockModeType;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** A repository of managed entities, whose changes Hibernate flushes at commit. */
 final class EntityRepository extends Repository {
@@ -23,7 +24,7 @@ final class EntityRepository extends Repository {
   }
 
   @Override
-  public void changeVersionedQuantity(long sku, java.util.function.LongUnaryOperator change) {
+  public void changeVersionedQuantity(long sku, LongUnaryOperator change) {
     VersionedStockItem item =
         runQuery("from VersionedStockItem where sku = ?1", VersionedStockItem.class, sku, false)
             .get(0);

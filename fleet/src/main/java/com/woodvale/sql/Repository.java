@@ -6,6 +6,7 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -76,7 +77,7 @@ public class Repository {
    * Applies {@code change} to the quantity under optimistic locking. Call it inside {@link
    * #tryTransaction}.
    */
-  public void changeVersionedQuantity(long sku, java.util.function.LongUnaryOperator change) {
+  public void changeVersionedQuantity(long sku, LongUnaryOperator change) {
     StockItem item = findStock(sku, false);
     if (client.executeUpdate(
             "UPDATE shop_stock SET quantity = ?, version = version + 1 WHERE id = ? AND version = ?",

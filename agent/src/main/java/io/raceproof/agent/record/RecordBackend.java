@@ -7,6 +7,7 @@ import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import java.io.IOException;
@@ -48,10 +49,8 @@ public final class RecordBackend implements Backend {
     Path killSwitchFile = AgentSettings.getKillSwitchFile();
     if (killSwitchFile != null) {
       backend.enabled = !Files.exists(killSwitchFile);
-      Thread watcher =
-          new Thread(() -> backend.watchKillSwitch(killSwitchFile), "raceproof-kill-switch");
-      watcher.setDaemon(true);
-      watcher.start();
+      DaemonThreads.startThread(
+          "raceproof-kill-switch", () -> backend.watchKillSwitch(killSwitchFile));
     }
     return backend;
   }

@@ -1,6 +1,7 @@
 package io.raceproof.agent.replay;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.GateConnection;
 import java.io.IOException;
@@ -27,9 +28,7 @@ final class HostClient {
     Socket socket = new Socket(Proxy.NO_PROXY);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), gatePort));
     connection = new GateConnection(socket);
-    Thread reader = new Thread(this::readReplies, "raceproof-gate");
-    reader.setDaemon(true);
-    reader.start();
+    DaemonThreads.startThread("raceproof-gate", this::readReplies);
   }
 
   void sendMessage(AgentMessage message) {

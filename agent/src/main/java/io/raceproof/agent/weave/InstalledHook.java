@@ -11,8 +11,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The run-time state of one {@link Hook}. A hook that does not fit its library turns off for good,
- * including the advice that is already woven, and is reported as unwatched. Thread-safe.
+ * The run-time state of one {@link Hook}. A hook that does not fit its library turns off
+ * permanently, including the advice that is already woven, and is reported as unwatched.
+ * Thread-safe.
  */
 final class InstalledHook {
   private final int id;

@@ -1,9 +1,9 @@
 package io.raceproof.benchmarks.agent;
 
+import io.raceproof.protocol.io.LoopbackPorts;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +23,7 @@ final class ServerProcess implements AutoCloseable {
   /** Returns once the process accepts connections. */
   ServerProcess(Function<String, List<String>> commandForPort)
       throws IOException, InterruptedException {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = probe.getLocalPort();
-    }
+    port = LoopbackPorts.findFreePort();
     List<String> command = commandForPort.apply(Integer.toString(port));
     Instant start = Instant.now();
     process = startProcess(command);

@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.agent;
 
 import com.example.bench.CartService;
+import io.raceproof.protocol.io.JdkTools;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,9 +39,7 @@ final class Variant implements AutoCloseable {
             port -> {
               List<String> command =
                   new ArrayList<>(
-                      List.of(
-                          System.getProperty("java.home") + "/bin/java",
-                          "-XX:ActiveProcessorCount=" + CPU_COUNT));
+                      List.of(JdkTools.getPath("java"), "-XX:ActiveProcessorCount=" + CPU_COUNT));
               // A fixed, touched heap keeps the heap's growth out of the resident size.
               command.addAll(
                   List.of("-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC"));

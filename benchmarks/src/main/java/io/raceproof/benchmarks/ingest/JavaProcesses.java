@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.ingest;
 
 import io.raceproof.protocol.io.Directories;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.server.local.ExitGuard;
 import io.raceproof.server.rpc.Polling;
 import java.io.Closeable;
@@ -41,12 +42,7 @@ final class JavaProcesses implements Closeable {
   }
 
   Process startProcess(String name, String classPath, List<String> arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                classPath));
+    List<String> command = new ArrayList<>(List.of(JdkTools.getPath("java"), "-cp", classPath));
     command.addAll(jvmOptions);
     command.addAll(arguments);
     ProcessBuilder builder =

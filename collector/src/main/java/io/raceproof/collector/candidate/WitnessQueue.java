@@ -50,9 +50,7 @@ final class WitnessQueue {
     return monotonicMicros >= nextOfferMicros;
   }
 
-  /**
-   * Whether the controller has never heard of these witnesses, so that the log must retain them.
-   */
+  /** Whether the controller has not received these witnesses, so that the log must retain them. */
   boolean isPinned() {
     return firstOfferMicros == Long.MAX_VALUE;
   }

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places the second copy of each batch on an active collector in another failure domain, and
+ * Stores the second copy of each batch on an active collector in another failure domain, and
  * retries until one has stored it. A peer that is slow or refuses is replaced. Confined to the
  * collector's thread.
  */

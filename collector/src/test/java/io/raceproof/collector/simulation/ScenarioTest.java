@@ -45,10 +45,10 @@ class ScenarioTest {
 
   @Test
   void namesAWithheldBatchAndCompletesALaterCandidate() {
-    SimulatedEmitter bystander = cluster.emitters.get(0);
-    simulation.workload.excludedEmitter = bystander;
-    long sequence = bystander.nextSequence + 1;
-    bystander.withheldSequence = sequence;
+    SimulatedEmitter unrelatedEmitter = cluster.emitters.get(0);
+    simulation.workload.excludedEmitter = unrelatedEmitter;
+    long sequence = unrelatedEmitter.nextSequence + 1;
+    unrelatedEmitter.withheldSequence = sequence;
     simulation.workload.startRace();
     queue.runFor(20 * SECOND);
     assertThat(candidates)
@@ -58,10 +58,10 @@ class ScenarioTest {
                 assertThat(candidate.missingEvidence())
                     .anyMatch(
                         evidence ->
-                            evidence.emitterId() == bystander.origin.emitterId()
+                            evidence.emitterId() == unrelatedEmitter.origin.emitterId()
                                 && evidence.firstSequence() == sequence));
 
-    bystander.withheldSequence = -1;
+    unrelatedEmitter.withheldSequence = -1;
     simulation.workload.startRace();
     queue.runFor(20 * SECOND);
     assertThat(candidates).last().matches(ScenarioTest::isComplete);
@@ -143,11 +143,14 @@ class ScenarioTest {
 
   @Test
   void offersADeferredIncompleteWitnessAgain() {
-    SimulatedEmitter bystander = cluster.emitters.get(0);
-    bystander
+    SimulatedEmitter unrelatedEmitter = cluster.emitters.get(0);
+    unrelatedEmitter
         .session
         .getBuffer()
-        .recordGap(Gap.Cause.HOOK_FAILURE, bystander.readMicros(), bystander.readMicros() + SECOND);
+        .recordGap(
+            Gap.Cause.HOOK_FAILURE,
+            unrelatedEmitter.readMicros(),
+            unrelatedEmitter.readMicros() + SECOND);
     cluster.controller.setAccepting(false);
     simulation.workload.startRace();
     queue.runFor(20 * SECOND);

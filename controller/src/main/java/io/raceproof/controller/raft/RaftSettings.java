@@ -41,7 +41,7 @@ public record RaftSettings(
     RaftServerConfigKeys.setStagingTimeout(properties, TimeDuration.valueOf(20, TimeUnit.SECONDS));
     // A former leader may hold the only complete log, so it must be able to stand again at once.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, timeout);
-    // By default, Ratis shuts down for good after a process pause of 60 s.
+    // By default, Ratis shuts down permanently after a process pause of 60 s.
     properties.setTimeDuration(
         RaftServerConfigKeys.CLOSE_THRESHOLD_KEY, TimeDuration.valueOf(365, TimeUnit.DAYS));
 

@@ -2,6 +2,7 @@ package io.raceproof.controller.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.json.Json;
 import java.io.Closeable;
 import java.io.IOException;
@@ -239,8 +240,7 @@ final class Replica implements Closeable {
               server.close();
               return drained;
             });
-    Thread thread = new Thread(shutdown, "raft-shutdown");
-    thread.setDaemon(true);
+    Thread thread = DaemonThreads.createThread("raft-shutdown", shutdown);
     thread.start();
     try {
       shutdown.get(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

@@ -10,7 +10,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.witness.Signature;
 
 /**
- * What the accesses from one place in the code have in common.
+ * What the accesses from one code site have in common.
  *
  * @param siteId the site id as a {@link Signature} uses it
  * @param derivedValues whether value summaries describe a query's result instead of the resource,

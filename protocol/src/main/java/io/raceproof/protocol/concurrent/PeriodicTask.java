@@ -20,8 +20,7 @@ public final class PeriodicTask implements AutoCloseable {
   }
 
   private PeriodicTask(String name, Duration interval, Action action) {
-    thread = new Thread(() -> repeatAction(name, interval, action), name);
-    thread.setDaemon(true);
+    thread = DaemonThreads.createThread(name, () -> repeatAction(name, interval, action));
   }
 
   /** Starts the task. Its first run follows one {@code interval}. */

@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,7 +63,7 @@ public final class JdbcValues {
     if (value instanceof LocalDateTime time) {
       return ofTimestamp(time);
     }
-    if (value instanceof java.time.temporal.TemporalAccessor time) {
+    if (value instanceof TemporalAccessor time) {
       return time.isSupported(ChronoField.INSTANT_SECONDS)
           ? ofTimestamp(LocalDateTime.ofInstant(Instant.from(time), ZoneOffset.UTC))
           : SqlValue.ofText(time.toString());

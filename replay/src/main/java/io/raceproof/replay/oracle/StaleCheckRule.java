@@ -40,7 +40,7 @@ final class StaleCheckRule implements HarmRule {
             .or(() -> findOmittedStep(comparison, first, second));
     if (wrongCell.isPresent()) {
       return Optional.of(
-          diagnose(
+          diagnoseHarm(
               comparison,
               List.of(wrongCell.get()),
               Phrases.describeEnding(
@@ -65,7 +65,7 @@ final class StaleCheckRule implements HarmRule {
                 .collect(Collectors.joining(" and "));
     return Optional.of(
         transition.areGainsExclusive()
-            ? diagnose(comparison, gains, outcome)
+            ? diagnoseHarm(comparison, gains, outcome)
             : new Judgment.Undecided(
                 "Two requests made the same change and "
                     + outcome
@@ -115,7 +115,8 @@ final class StaleCheckRule implements HarmRule {
         .findFirst();
   }
 
-  private static Judgment diagnose(Comparison comparison, List<Cell> harmedCells, String outcome) {
+  private static Judgment diagnoseHarm(
+      Comparison comparison, List<Cell> harmedCells, String outcome) {
     DiagnosisBuilder diagnosis = new DiagnosisBuilder(comparison);
     diagnosis.blameChecks();
     harmedCells.forEach(diagnosis::markHarmedCell);

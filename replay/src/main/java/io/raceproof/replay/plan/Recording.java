@@ -83,12 +83,6 @@ public final class Recording {
         .toList();
   }
 
-  /** Returns the events of the callee of {@code call}, at any depth. */
-  public Stream<Event> streamDescendants(Event call) {
-    return getTrace(call.position().traceId()).events().stream()
-        .filter(event -> event.getPath().isInside(call.getPath()));
-  }
-
   /**
    * Returns the entries on the way from the root to {@code event}, including {@code event} itself.
    */

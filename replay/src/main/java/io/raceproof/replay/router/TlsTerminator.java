@@ -1,5 +1,6 @@
 package io.raceproof.replay.router;
 
+import io.raceproof.protocol.io.JdkTools;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -47,7 +48,7 @@ final class TlsTerminator {
     StringBuilder names = new StringBuilder("san=ip:").append(destination.address());
     destination.hostNames().forEach(name -> names.append(",dns:").append(name));
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.add(JdkTools.getPath("keytool"));
     Collections.addAll(command, "-J-XX:TieredStopAtLevel=1", "-J-XX:+UseSerialGC", "-genkeypair");
     Collections.addAll(command, "-keyalg", "EC", "-dname", "CN=sandbox", "-ext", names.toString());
     Collections.addAll(command, "-keystore", file.toString(), "-storepass", PASSWORD);

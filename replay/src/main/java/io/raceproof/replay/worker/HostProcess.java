@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.io.Directories;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.JsonPipe;
@@ -134,7 +135,7 @@ final class HostProcess implements AutoCloseable {
 
   private static List<String> buildCommand(List<Path> classPath) {
     return List.of(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        JdkTools.getPath("java"),
         "-Xmx768m",
         "-Xms64m",
         "-XX:+UseSerialGC",

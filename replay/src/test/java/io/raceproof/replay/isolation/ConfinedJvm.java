@@ -2,6 +2,7 @@ package io.raceproof.replay.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.replay.sandbox.ProcessTrees;
 import java.io.File;
 import java.io.IOException;
@@ -20,7 +21,7 @@ public final class ConfinedJvm {
   /** Returns a command that runs {@code mainClass} from the test class path. */
   public static List<String> buildCommand(Class<?> mainClass, String... arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JdkTools.getPath("java"));
     Collections.addAll(command, "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     Collections.addAll(command, "-Draceproof.root=" + System.getProperty("raceproof.root"));
     Collections.addAll(command, "-cp", System.getProperty("java.class.path"), mainClass.getName());

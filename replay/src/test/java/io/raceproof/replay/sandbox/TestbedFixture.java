@@ -21,6 +21,7 @@ import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.replay.store.StoreEnvironment;
 import io.raceproof.replay.store.StoreSet;
 import java.io.IOException;
@@ -141,7 +142,7 @@ final class TestbedFixture {
   }
 
   private static Map<String, ServiceEntry> createCatalog(String directory) {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String java = JdkTools.getPath("java");
     List<String> command =
         List.of(java, "-cp", System.getProperty("java.class.path"), SampleService.class.getName());
     List<String> wrapper =

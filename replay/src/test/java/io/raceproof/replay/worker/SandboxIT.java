@@ -8,6 +8,7 @@ import com.example.sandboxed.SampleService;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.replay.isolation.ConfinedJvm;
 import io.raceproof.replay.isolation.Isolation;
 import io.raceproof.replay.sandbox.ProcessTrees;
@@ -133,7 +134,7 @@ class SandboxIT {
   private static Configuration createSampleConfiguration(Path directory) {
     return createConfiguration(
         directory,
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        JdkTools.getPath("java"),
         "-cp",
         ROOT.resolve("replay/target/test-classes").toString(),
         SampleService.class.getName());

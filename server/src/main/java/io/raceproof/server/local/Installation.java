@@ -1,5 +1,6 @@
 package io.raceproof.server.local;
 
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.LocalCatalog;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ public record Installation(Path root, Path stateDirectory) {
   /** Returns the command that starts this program in a new JVM, without its arguments. */
   List<String> createJavaCommand(List<String> jvmOptions) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JdkTools.getPath("java"));
     command.addAll(
         List.of(
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));

@@ -3,6 +3,7 @@ package io.raceproof.server.rpc;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.controller.raft.PeerTransport;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.security.TokenKind;
@@ -41,12 +42,7 @@ public final class NodeClient implements PeerTransport {
    * Blocking socket I/O ignores interrupts and has no write timeout, so callers wait on a future.
    */
   private static final ExecutorService THREADS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "node-client");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newCachedThreadPool(task -> DaemonThreads.createThread("node-client", task));
 
   private final @Nullable SSLSocketFactory tlsSockets;
   private final String token;

@@ -2,6 +2,7 @@ package io.raceproof.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.server.config.PrivateFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -112,7 +113,7 @@ public final class CredentialsGenerator {
 
   private static byte[] runKeytool(Path keyStore, String arguments) throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.add(JdkTools.getPath("keytool"));
     command.addAll(List.of(arguments.split(" ", -1)));
     command.addAll(
         List.of("-keystore", keyStore.toString(), "-storepass", Credentials.KEY_STORE_PASSWORD));

@@ -4,6 +4,7 @@ import io.raceproof.collector.CollectorSettings;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.LocalCatalog;
 import io.raceproof.server.node.Node;
@@ -11,7 +12,6 @@ import io.raceproof.server.node.NodeOptions;
 import io.raceproof.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,7 +31,7 @@ public final class TestNode implements AutoCloseable {
   private final Node node;
 
   public TestNode(Path directory, Credentials credentials) throws IOException {
-    int port = findFreePort();
+    int port = LoopbackPorts.findFreePort();
     url = (credentials == null ? "http" : "https") + "://127.0.0.1:" + port;
     configurationFile =
         Files.writeString(
@@ -51,12 +51,6 @@ public final class TestNode implements AutoCloseable {
             new ConfigurationSource(
                 configurationFile, new LocalCatalog(directory.resolve("catalog"))));
     seeder = new FindingSeeder(credentials, url);
-  }
-
-  public static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 
   public HttpRequest.Builder createRequest(String path) {

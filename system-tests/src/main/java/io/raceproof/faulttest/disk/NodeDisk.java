@@ -123,28 +123,28 @@ public record NodeDisk(Path root) {
     copyTree(root.resolve("backup"), getDataDirectory());
   }
 
-  /** Returns those of {@code needles}, each of at least 8 bytes, that occur whole in some file. */
-  public Set<Bytes> findStored(Collection<Bytes> needles) throws IOException {
-    Map<Long, List<Bytes>> needlesByPrefix =
-        needles.stream()
-            .collect(Collectors.groupingBy(needle -> ByteBuffer.wrap(needle.unwrap()).getLong()));
+  /** Returns those of {@code patterns}, each of at least 8 bytes, that occur whole in some file. */
+  public Set<Bytes> findStored(Collection<Bytes> patterns) throws IOException {
+    Map<Long, List<Bytes>> patternsByPrefix =
+        patterns.stream()
+            .collect(Collectors.groupingBy(pattern -> ByteBuffer.wrap(pattern.unwrap()).getLong()));
     boolean[] firstBytes = new boolean[256];
-    needles.forEach(needle -> firstBytes[needle.unwrap()[0] & 0xff] = true);
+    patterns.forEach(pattern -> firstBytes[pattern.unwrap()[0] & 0xff] = true);
     Set<Bytes> found = new HashSet<>();
     for (Path file : listFiles()) {
       byte[] content = Files.readAllBytes(file);
       ByteBuffer words = ByteBuffer.wrap(content);
       for (int offset = 0; offset + Long.BYTES <= content.length; offset++) {
         if (firstBytes[content[offset] & 0xff]) {
-          for (Bytes needle : needlesByPrefix.getOrDefault(words.getLong(offset), List.of())) {
+          for (Bytes pattern : patternsByPrefix.getOrDefault(words.getLong(offset), List.of())) {
             if (Arrays.equals(
                 content,
                 offset,
-                Math.min(content.length, offset + needle.length()),
-                needle.unwrap(),
+                Math.min(content.length, offset + pattern.length()),
+                pattern.unwrap(),
                 0,
-                needle.length())) {
-              found.add(needle);
+                pattern.length())) {
+              found.add(pattern);
             }
           }
         }

@@ -6,6 +6,7 @@ import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.Polling;
@@ -184,7 +185,7 @@ public final class RaceDriver implements AutoCloseable {
 
   private static ProcessBuilder buildService(int instance, List<String> agentOptions) {
     return Commands.buildProcess(
-        Path.of(System.getProperty("java.home"), "bin", "java"),
+        JdkTools.getPath("java"),
         "-Xmx128m",
         "-XX:-UsePerfData",
         "-XX:+UseSerialGC",

@@ -12,8 +12,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * Plants one race, and destroys the collector that acknowledges its last write, at once and for
- * good.
+ * Plants one race, and destroys the collector that acknowledges its last write, immediately and
+ * permanently.
  */
 public final class DestroyedCollector implements Scenario {
   private static final Duration REPORT_DEADLINE = Duration.ofMinutes(1);

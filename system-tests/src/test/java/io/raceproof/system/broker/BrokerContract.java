@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.json.Json;
 import java.io.File;
 import java.io.IOException;
@@ -36,11 +37,7 @@ abstract class BrokerContract {
   private static final Duration TIMEOUT =
       Duration.ofSeconds(Long.getLong("test.timeout.seconds", 600));
   static final List<String> JAVA =
-      List.of(
-          Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-          "-Xmx256m",
-          "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1");
+      List.of(JdkTools.getPath("java"), "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   static final String CLASS_PATH = System.getProperty("java.class.path");
 
   private final int basePort =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.replay.store.GeneratedKeys;
 import io.raceproof.replay.store.Seed;
 import io.raceproof.replay.store.UnknownRead;
 import io.raceproof.replay.store.sql.SqlDriver;
@@ -107,7 +108,7 @@ abstract class SeedingContract extends RecordingContract {
     List<String> keys =
         sandboxStores.snapshotState().entries().stream().map(entry -> entry.key().key()).toList();
     assertThat(keys)
-        .map(io.raceproof.replay.store.GeneratedKeys::maskText)
+        .map(GeneratedKeys::maskText)
         .containsExactly("customers:id=5", "orders:id=<id>", "stock:id=7");
     assertThat(describeAccesses(run.get(run.size() - 1)))
         .containsExactly(

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.raceproof.protocol.sql.SqlDialect;
 import io.raceproof.protocol.sql.SqlIdentity;
 import java.net.InetAddress;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -40,8 +42,7 @@ record JdbcUrl(String product, String host, int port, String database, String qu
         url.group("host").isEmpty() ? "localhost" : url.group("host"),
         Integer.parseInt(
             requireNonNullElse(url.group("port"), product.equals("postgresql") ? "5432" : "3306")),
-        java.net.URLDecoder.decode(
-            requireNonNullElse(url.group("database"), ""), StandardCharsets.UTF_8),
+        URLDecoder.decode(requireNonNullElse(url.group("database"), ""), StandardCharsets.UTF_8),
         requireNonNullElse(url.group("query"), ""));
   }
 
@@ -79,7 +80,7 @@ record JdbcUrl(String product, String host, int port, String database, String qu
         + ":"
         + port
         + "/"
-        + java.net.URLEncoder.encode(database, StandardCharsets.UTF_8)
+        + URLEncoder.encode(database, StandardCharsets.UTF_8)
         + (options.isEmpty() ? "" : "?" + options);
   }
 }

@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.sql.SqlDialect;
 import io.raceproof.protocol.sql.SqlStatement;
 import io.raceproof.protocol.sql.SqlTemplate;
@@ -72,10 +73,6 @@ final class Templates {
         1,
         TimeUnit.MINUTES,
         new LinkedBlockingQueue<>(MAX_CACHED_TEMPLATES),
-        task -> {
-          Thread thread = new Thread(task, "raceproof-sql-parser");
-          thread.setDaemon(true);
-          return thread;
-        });
+        task -> DaemonThreads.createThread("raceproof-sql-parser", task));
   }
 }

@@ -4,6 +4,7 @@ import com.rabbitmq.client.Envelope;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.rabbitmq.RabbitMessage;
@@ -42,9 +43,7 @@ final class SandboxChannel {
     notifyAll();
     if (!started) {
       started = true;
-      Thread thread = new Thread(this::deliverMessages, "raceproof-rabbitmq");
-      thread.setDaemon(true);
-      thread.start();
+      DaemonThreads.startThread("raceproof-rabbitmq", this::deliverMessages);
     }
   }
 

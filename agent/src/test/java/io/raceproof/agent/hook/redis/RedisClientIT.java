@@ -15,14 +15,13 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.gate.AgentMessage.GateReached;
+import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.Resp;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,10 +71,7 @@ class RedisClientIT {
   @BeforeParameterizedClassInvocation
   static void runApplication(
       String library, String version, String uriQuery, @TempDir Path directory) throws IOException {
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = LoopbackPorts.findFreePort();
     server = "redis://127.0.0.1:" + port;
     Path log = directory.resolve("log");
     redis =

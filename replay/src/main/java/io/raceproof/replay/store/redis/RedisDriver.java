@@ -24,7 +24,6 @@ import io.raceproof.replay.store.StoreEnvironment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Replays Redis commands against a private Redis or Valkey server. */
@@ -38,11 +37,7 @@ public final class RedisDriver implements StoreDriver {
   public StoreAddress getAddress(Operation operation) {
     RedisIdentity identity = RedisIdentity.valueOf(operation.target());
     String hostName = RedisSeedHints.fromBytes(operation.seedHints()).hostName();
-    return new StoreAddress(
-        Protocol.REDIS,
-        identity.host(),
-        identity.port(),
-        hostName.isEmpty() ? Set.of() : Set.of(hostName));
+    return StoreAddress.of(Protocol.REDIS, identity.host(), identity.port(), hostName);
   }
 
   @Override

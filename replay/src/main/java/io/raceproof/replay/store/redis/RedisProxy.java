@@ -1,6 +1,7 @@
 package io.raceproof.replay.store.redis;
 
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.Resp;
@@ -75,19 +76,15 @@ final class RedisProxy implements Closeable {
   }
 
   private static void startThread(SocketTask task) {
-    Thread thread =
-        new Thread(
-            () -> {
-              try {
-                task.run();
-              } catch (IOException | FormatException e) {
-                LOGGER.log(
-                    System.Logger.Level.DEBUG, "a Redis proxy socket closed: {0}", e.toString());
-              }
-            },
-            "redis-proxy");
-    thread.setDaemon(true);
-    thread.start();
+    DaemonThreads.startThread(
+        "redis-proxy",
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | FormatException e) {
+            LOGGER.log(System.Logger.Level.DEBUG, "a Redis proxy socket closed: {0}", e.toString());
+          }
+        });
   }
 
   private interface SocketTask {

@@ -117,7 +117,7 @@ final class RedisStore implements PrivateStore {
 
   /**
    * Returns {@code command} and, for a WATCH, its task's commands through the transaction. Their
-   * values must be in place beforehand, since a later write would abort the transaction.
+   * values must be written beforehand, since a later write would abort the transaction.
    */
   private List<RedisEvent> listGuardedCommands(RedisEvent command) {
     boolean watch =

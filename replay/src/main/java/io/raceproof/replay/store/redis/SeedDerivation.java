@@ -42,7 +42,7 @@ final class SeedDerivation {
   }
 
   /**
-   * Places the cut. If reads before the first write disagree, an unrecorded writer came between
+   * Chooses the cut. If reads before the first write disagree, an unrecorded writer came between
    * them, and the cut is where the last request arrived or where a contended claim succeeded.
    */
   private void applyLeadingReads(DatabaseKey key, List<Observation> observations) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.sql.SqlSession;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.replay.store.GeneratedKeys;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -90,7 +91,7 @@ final class PostgresServer implements SqlServer {
         "jdbc:postgresql://127.0.0.1:"
             + port
             + "/"
-            + java.net.URLEncoder.encode(database, StandardCharsets.UTF_8)
+            + URLEncoder.encode(database, StandardCharsets.UTF_8)
             + "?sslmode=disable&prepareThreshold=0",
         USER,
         "");

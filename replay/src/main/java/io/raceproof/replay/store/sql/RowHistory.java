@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -176,7 +177,7 @@ final class RowHistory {
   }
 
   private static SqlValue addNumbers(
-      SqlValue value, SqlValue amount, java.util.function.BinaryOperator<BigDecimal> operator) {
+      SqlValue value, SqlValue amount, BinaryOperator<BigDecimal> operator) {
     return value
         .toNumber()
         .flatMap(

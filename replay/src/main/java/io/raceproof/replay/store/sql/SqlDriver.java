@@ -16,7 +16,6 @@ import io.raceproof.replay.store.StoreEnvironment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,11 +30,7 @@ public final class SqlDriver implements StoreDriver {
   public StoreAddress getAddress(Operation operation) {
     SqlIdentity identity = SqlIdentity.valueOf(operation.target());
     String hostName = SqlSession.fromBytes(operation.seedHints()).server().hostName();
-    return new StoreAddress(
-        Protocol.SQL,
-        identity.host(),
-        identity.port(),
-        hostName.isEmpty() ? Set.of() : Set.of(hostName));
+    return StoreAddress.of(Protocol.SQL, identity.host(), identity.port(), hostName);
   }
 
   @Override

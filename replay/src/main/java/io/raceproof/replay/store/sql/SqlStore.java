@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.sql.SqlDialect;
 import io.raceproof.protocol.sql.SqlIdentity;
 import io.raceproof.protocol.sql.SqlSession;
@@ -17,8 +18,6 @@ import io.raceproof.replay.store.Seed;
 import io.raceproof.replay.store.StoreEnvironment;
 import io.raceproof.replay.store.UnknownRead;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -49,9 +48,7 @@ final class SqlStore implements PrivateStore {
 
   SqlStore(StoreEnvironment environment) throws IOException {
     this.environment = environment;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    port = LoopbackPorts.findFreePort();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.redis.Cell;
 import io.raceproof.protocol.redis.KeyEffect;
 import io.raceproof.protocol.redis.RedisRequest;
@@ -12,9 +13,9 @@ import io.raceproof.replay.store.Seed;
 import io.raceproof.replay.store.StoreEnvironment;
 import io.raceproof.replay.store.StoreSet;
 import io.raceproof.replay.store.UnknownRead;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -57,14 +58,14 @@ class SeedingPropertyTest {
           "LPUSH $k $f $f,LPUSHX $k $f,LLEN $k,LRANGE $k 0 -1,LRANGE $k $i $i,LINDEX $k $i,LPOP $k,RPOP $k,LPOP $k 2,RPOPLPUSH $k $k,LMOVE $k $k LEFT RIGHT,LREM $k 1 $f");
 
   private final RedisDriver driver = new RedisDriver();
-  private File directory;
+  private Path directory;
   private StoreSet stores;
   private RecordingClient client;
 
   @BeforeProperty
   void startServer() throws IOException {
-    directory = Files.createTempDirectory("seeding").toFile();
-    stores = new StoreSet(new StoreEnvironment(directory.toPath(), Map.of()));
+    directory = Files.createTempDirectory("seeding");
+    stores = new StoreSet(new StoreEnvironment(directory, Map.of()));
     client = new RecordingClient(stores);
   }
 
@@ -72,7 +73,7 @@ class SeedingPropertyTest {
   void stopServer() throws IOException {
     client.close();
     stores.close();
-    org.assertj.core.util.Files.delete(directory);
+    Directories.deleteTree(directory);
   }
 
   @Property(tries = 500)
