@@ -106,24 +106,24 @@ final class Awareness {
    * run}.
    */
   private boolean hasLostClaim(MaskedRun run, int actor) {
-    return run.streamWrites(actor)
-        .anyMatch(
-            expected ->
-                suspect
-                    .streamAccesses(actor)
-                    .filter(
-                        access -> access.getType() != AccessType.READ && access.repeats(expected))
-                    .reduce((earlier, later) -> later)
-                    .filter(
-                        actual ->
-                            actual.getType() == AccessType.FAILED_CLAIM
-                                || (actual.getType() == AccessType.UPDATE
-                                    && !actual
-                                        .getEvent()
-                                        .operation()
-                                        .response()
-                                        .equals(expected.getEvent().operation().response())))
-                    .isPresent());
+    return run.streamWrites(actor).anyMatch(this::failsInSuspect);
+  }
+
+  /** Whether the last attempt at the write {@code expected} failed or got another reply. */
+  private boolean failsInSuspect(StepAccess expected) {
+    StepAccess actual =
+        suspect
+            .streamAccesses(expected.getActor())
+            .filter(access -> access.getType() != AccessType.READ && access.repeats(expected))
+            .reduce((earlier, later) -> later)
+            .orElse(null);
+    if (actual == null) {
+      return false;
+    }
+    boolean sameReply =
+        actual.getEvent().operation().response().equals(expected.getEvent().operation().response());
+    return actual.getType() == AccessType.FAILED_CLAIM
+        || (actual.getType() == AccessType.UPDATE && !sameReply);
   }
 
   private static Set<String> collectCommands(MaskedRun run, int actor) {

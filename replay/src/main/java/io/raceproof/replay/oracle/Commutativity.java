@@ -19,23 +19,28 @@ public final class Commutativity {
    * value.
    */
   public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
-    return firstActor.stream()
+    for (Event first : firstActor) {
+      for (Access access : streamAccesses(first, key).toList()) {
+        if (!secondActor.stream().allMatch(second -> commutesWith(first, access, second))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Whether {@code access}, of {@code first}, commutes with each overlapping access of {@code
+   * second}.
+   */
+  private static boolean commutesWith(Event first, Access access, Event second) {
+    return streamAccesses(second, access.resource())
+        .filter(other -> !commute(access.type(), other.type()))
         .allMatch(
-            first ->
-                streamAccesses(first, key)
-                    .allMatch(
-                        access ->
-                            secondActor.stream()
-                                .allMatch(
-                                    second ->
-                                        streamAccesses(second, access.resource())
-                                            .allMatch(
-                                                other ->
-                                                    commute(access.type(), other.type())
-                                                        || (writesBlindly(access)
-                                                            && writesBlindly(other)
-                                                            && maskCommand(first)
-                                                                .equals(maskCommand(second)))))));
+            other ->
+                writesBlindly(access)
+                    && writesBlindly(other)
+                    && maskCommand(first).equals(maskCommand(second)));
   }
 
   private static boolean commute(AccessType first, AccessType second) {

@@ -22,30 +22,27 @@ record Contender(
     boolean promisedSuccess) {
   static Optional<Contender> find(Comparison comparison, int actor, int other) {
     Awareness awareness = comparison.awareness();
-    return awareness
-        .findBaseline(actor, other)
-        .flatMap(
-            baseline ->
-                comparison
-                    .findRunAfter(actor, other)
-                    .map(
-                        after -> {
-                          Behavior leading = awareness.getBehavior(baseline, actor);
-                          Behavior following = awareness.getBehavior(after, actor);
-                          boolean promisedSuccess =
-                              !awareness.wasRefused(actor)
-                                  && !leading.responseClasses().equals(following.responseClasses())
-                                  && !following.actions().containsAll(leading.actions())
-                                  && baseline.answersMutation(actor);
-                          return new Contender(
-                              actor,
-                              baseline,
-                              after,
-                              leading,
-                              following,
-                              comparison.listGains(actor, other),
-                              promisedSuccess);
-                        }));
+    MaskedRun baseline = awareness.findBaseline(actor, other).orElse(null);
+    MaskedRun after = comparison.findRunAfter(actor, other).orElse(null);
+    if (baseline == null || after == null) {
+      return Optional.empty();
+    }
+    Behavior leading = awareness.getBehavior(baseline, actor);
+    Behavior following = awareness.getBehavior(after, actor);
+    boolean promisedSuccess =
+        !awareness.wasRefused(actor)
+            && !leading.responseClasses().equals(following.responseClasses())
+            && !following.actions().containsAll(leading.actions())
+            && baseline.answersMutation(actor);
+    return Optional.of(
+        new Contender(
+            actor,
+            baseline,
+            after,
+            leading,
+            following,
+            comparison.listGains(actor, other),
+            promisedSuccess));
   }
 
   boolean hasGain() {

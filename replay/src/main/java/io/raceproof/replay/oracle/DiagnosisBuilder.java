@@ -112,31 +112,12 @@ final class DiagnosisBuilder {
     if (resources.isEmpty()) {
       suspect
           .streamAccesses()
-          .filter(
-              access ->
-                  comparison.roles().isBusiness(suspect.maskKey(access))
-                      && suspect
-                          .streamAccesses()
-                          .anyMatch(
-                              write ->
-                                  write.isWrite()
-                                      && !write.hasSameActor(access)
-                                      && write.overlaps(access)))
+          .filter(this::isContestedBusinessAccess)
           .forEach(access -> markAccess(access, ScheduleStep.Mark.NONE));
     }
     int firstIndex = marks.keySet().stream().findFirst().orElse(0);
     Optional<String> compensation =
-        comparison
-            .awareness()
-            .findCompensation(
-                marks.entrySet().stream()
-                    .filter(
-                        mark ->
-                            mark.getValue() != ScheduleStep.Mark.STALE_READ
-                                && mark.getValue() != ScheduleStep.Mark.NONE)
-                    .map(Map.Entry::getKey)
-                    .findFirst()
-                    .orElse(firstIndex));
+        comparison.awareness().findCompensation(findFirstHarmIndex().orElse(firstIndex));
     if (compensation.isPresent() && harm != Harm.INVARIANT_VIOLATION) {
       return new Judgment.Undecided(
           summary
@@ -152,6 +133,22 @@ final class DiagnosisBuilder {
     return new Judgment.Harmful(
         new Diagnosis(harm, summary, List.copyOf(resources), List.copyOf(rootCauses)),
         Map.copyOf(marks));
+  }
+
+  private boolean isContestedBusinessAccess(StepAccess access) {
+    return comparison.roles().isBusiness(suspect.maskKey(access))
+        && suspect
+            .streamAccesses()
+            .anyMatch(
+                write -> write.isWrite() && !write.hasSameActor(access) && write.overlaps(access));
+  }
+
+  private Optional<Integer> findFirstHarmIndex() {
+    return marks.entrySet().stream()
+        .filter(mark -> mark.getValue() != ScheduleStep.Mark.STALE_READ)
+        .filter(mark -> mark.getValue() != ScheduleStep.Mark.NONE)
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   private Optional<StepAccess> findMissedCheck(

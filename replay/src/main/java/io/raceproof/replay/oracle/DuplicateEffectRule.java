@@ -26,22 +26,25 @@ final class DuplicateEffectRule implements HarmRule {
                 grouping ->
                     grouping.groupCalls(comparison.suspect()).entrySet().stream()
                         .map(
-                            group -> {
-                              int serialCount =
-                                  comparison.listSerialRuns().stream()
-                                      .mapToInt(
-                                          run ->
-                                              grouping
-                                                  .groupCalls(run)
-                                                  .getOrDefault(group.getKey(), List.of())
-                                                  .size())
-                                      .max()
-                                      .orElseThrow();
-                              return group.getValue().size() > Math.max(1, serialCount)
-                                  ? Optional.of(
-                                      judgeSurplus(comparison, group.getValue(), serialCount))
-                                  : Optional.empty();
-                            })));
+                            group ->
+                                judgeGroup(
+                                    comparison, grouping, group.getKey(), group.getValue()))));
+  }
+
+  /**
+   * Judges the suspect run's {@code calls} if it has more of them under {@code key} than any serial
+   * run.
+   */
+  private static Optional<Judgment> judgeGroup(
+      Comparison comparison, Grouping grouping, String key, List<OutsideCall> calls) {
+    int serialCount =
+        comparison.listSerialRuns().stream()
+            .mapToInt(run -> grouping.groupCalls(run).getOrDefault(key, List.of()).size())
+            .max()
+            .orElseThrow();
+    return calls.size() > Math.max(1, serialCount)
+        ? Optional.of(judgeSurplus(comparison, calls, serialCount))
+        : Optional.empty();
   }
 
   private static Judgment judgeSurplus(

@@ -89,17 +89,7 @@ public final class HarmOracle {
     KeyRoles roles = comparison.roles();
     List<Cell> differences =
         comparison.listReferences().stream()
-            .map(
-                reference ->
-                    comparison
-                        .suspect()
-                        .cells()
-                        .streamDifferences(reference.cells())
-                        .filter(
-                            cell ->
-                                !roles.isDeclared(
-                                    cell.getKey(), ResourceDeclaration.Kind.BOOKKEEPING))
-                        .toList())
+            .map(reference -> listDifferences(comparison, reference))
             .min(
                 Comparator.<List<Cell>>comparingLong(
                         cells ->
@@ -127,5 +117,19 @@ public final class HarmOracle {
     }
     return new Judgment.Undecided(
         "Only bookkeeping differs from a serial order: " + ending, Remedies.declareResource(key));
+  }
+
+  /**
+   * Lists the cells in which the suspect run differs from {@code reference}, except declared
+   * bookkeeping.
+   */
+  private static List<Cell> listDifferences(Comparison comparison, MaskedRun reference) {
+    KeyRoles roles = comparison.roles();
+    return comparison
+        .suspect()
+        .cells()
+        .streamDifferences(reference.cells())
+        .filter(cell -> !roles.isDeclared(cell.getKey(), ResourceDeclaration.Kind.BOOKKEEPING))
+        .toList();
   }
 }

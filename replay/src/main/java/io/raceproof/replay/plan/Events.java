@@ -4,6 +4,7 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -13,6 +14,7 @@ import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Predicates on single events and pairs of events, recorded or replayed. */
 public final class Events {
@@ -48,15 +50,19 @@ public final class Events {
 
   /** Whether the events access one resource and at least one of them may write it. */
   public static boolean conflict(Event first, Event second) {
+    return hasAccessPair(
+        first,
+        second,
+        (access, other) ->
+            access.resource().overlaps(other.resource())
+                && (access.type() != AccessType.READ || other.type() != AccessType.READ));
+  }
+
+  /** Whether an access of {@code first} and one of {@code second} satisfy {@code condition}. */
+  static boolean hasAccessPair(Event first, Event second, BiPredicate<Access, Access> condition) {
     return first.accesses().stream()
         .anyMatch(
-            access ->
-                second.accesses().stream()
-                    .anyMatch(
-                        other ->
-                            access.resource().overlaps(other.resource())
-                                && (access.type() != AccessType.READ
-                                    || other.type() != AccessType.READ)));
+            access -> second.accesses().stream().anyMatch(other -> condition.test(access, other)));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -152,18 +153,19 @@ public final class LiveSet {
 
   /** Fleet-wide counters and logs, which everything only adds to, would make every service live. */
   private static boolean shareKey(Event first, Event second) {
-    return first.accesses().stream()
-        .anyMatch(
-            access ->
-                second.accesses().stream()
-                    .anyMatch(
-                        other ->
-                            access.resource().withoutField().equals(other.resource().withoutField())
-                                && !(access.type() == other.type()
-                                    && (access.type() == AccessType.READ
-                                        || access.type() == AccessType.APPEND
-                                        || (access.isUnitIncrement()
-                                            && other.isUnitIncrement())))));
+    return Events.hasAccessPair(
+        first,
+        second,
+        (access, other) ->
+            access.resource().withoutField().equals(other.resource().withoutField())
+                && !areIndependent(access, other));
+  }
+
+  private static boolean areIndependent(Access first, Access second) {
+    return first.type() == second.type()
+        && (first.type() == AccessType.READ
+            || first.type() == AccessType.APPEND
+            || (first.isUnitIncrement() && second.isUnitIncrement()));
   }
 
   void addRequired(List<Event> events) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.run.RunStep;
@@ -82,24 +83,25 @@ public final class Planner {
     List<Event> roots = listRoots();
     return witness.relatedTraceIds().stream()
         .map(recording::getTrace)
-        .filter(
-            trace ->
-                trace.events().stream()
-                    .anyMatch(
-                        event ->
-                            event.accesses().stream()
-                                    .anyMatch(
-                                        access ->
-                                            access.type().isWrite()
-                                                && access.resource().hashKey() == witness.keyHash())
-                                && event.position().endMicros()
-                                    > roots.get(1).position().startMicros()
-                                && event.position().traceStartMicros() < witness.endMicros()))
+        .filter(trace -> writesKeyAfter(trace, roots.get(1).position().startMicros()))
         .flatMap(trace -> trace.findRootEntry().stream())
         .filter(root -> !roots.contains(root))
         .limit(MAX_THIRD_ACTOR_COUNT)
         .map(third -> createPlan(new ActorSet.Traces(List.of(roots.get(0), roots.get(1), third))))
         .toList();
+  }
+
+  /**
+   * Whether {@code trace} started before the witness ended, and wrote its key after {@code
+   * startMicros}.
+   */
+  private boolean writesKeyAfter(Trace trace, long startMicros) {
+    return trace.events().stream()
+        .filter(event -> event.position().endMicros() > startMicros)
+        .filter(event -> event.position().traceStartMicros() < witness.endMicros())
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(
+            access -> access.type().isWrite() && access.resource().hashKey() == witness.keyHash());
   }
 
   /** Plans the traces of {@code events}, in that order, as one actor each. */

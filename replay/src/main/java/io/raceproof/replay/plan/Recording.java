@@ -27,23 +27,20 @@ public final class Recording {
               tracesById.put(trace.traceId(), trace);
               trace.events().forEach(event -> eventsById.put(event.getId(), event));
             });
-    // Equal messages have equal ids, so a delivery belongs to the latest publish before it.
+    streamEvents().filter(Events::isDelivery).forEach(this::linkToPublish);
+  }
+
+  /** Equal messages have equal ids, so {@code delivery} belongs to the latest publish before it. */
+  private void linkToPublish(Event delivery) {
+    long deliveryMicros = delivery.position().startMicros();
     streamEvents()
-        .filter(Events::isDelivery)
-        .forEach(
-            delivery ->
-                streamEvents()
-                    .filter(
-                        publish ->
-                            Events.isPublish(publish)
-                                && Events.shareMessage(publish, delivery)
-                                && !Events.isCertainlyBefore(
-                                    delivery.position().startMicros(),
-                                    delivery,
-                                    publish.position().startMicros(),
-                                    publish))
-                    .max(Events.BY_START)
-                    .ifPresent(publish -> publishesByDelivery.put(delivery.getId(), publish)));
+        .filter(publish -> Events.isPublish(publish) && Events.shareMessage(publish, delivery))
+        .filter(
+            publish ->
+                !Events.isCertainlyBefore(
+                    deliveryMicros, delivery, publish.position().startMicros(), publish))
+        .max(Events.BY_START)
+        .ifPresent(publish -> publishesByDelivery.put(delivery.getId(), publish));
   }
 
   public List<Trace> listTraces() {
