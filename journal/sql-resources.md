@@ -46,7 +46,7 @@ are masked wherever a service copies them.
 The fleet's SQL rows (9 bugs, 17 twins) passed on their first complete run on PostgreSQL 15, MariaDB 10.11 and
 MySQL 9.6. They were written together with the model, so that says little. A Spring Boot 3.5 application with JPA and
 JdbcTemplate was then written in two batches, with model-labelled bugs and correct endpoints. It is not in the repository,
-and its author knew the detector.
+and it was written with knowledge of the detector.
 
 | Batch | Bugs found at first | After the fixes | Correct endpoints reported |
 |---|---|---|---|
