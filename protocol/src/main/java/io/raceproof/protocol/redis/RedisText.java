@@ -3,6 +3,7 @@ package io.raceproof.protocol.redis;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.serial.JavaSerialization;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Renders binary-safe Redis data as text. */
@@ -15,12 +16,10 @@ public final class RedisText {
     if (isPrintable(text)) {
       return text;
     }
-    if (JavaSerialization.isString(bytes.unwrap())) {
+    Optional<String> content = JavaSerialization.decodeString(bytes.unwrap());
+    if (content.isPresent() && isPrintable(content.get())) {
       // RedisTemplate's default key format. The suffix keeps it distinct from the plain key.
-      String content = JavaSerialization.convertToJson(bytes).toUtf8();
-      if (isPrintable(content)) {
-        return content + " (serialized)";
-      }
+      return content.get() + " (serialized)";
     }
     StringBuilder escaped = new StringBuilder();
     for (byte next : bytes.unwrap()) {

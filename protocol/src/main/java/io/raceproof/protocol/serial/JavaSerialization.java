@@ -3,11 +3,11 @@ package io.raceproof.protocol.serial;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.serial.SerializedObject.StringValue;
 import java.io.IOException;
-import java.io.ObjectStreamConstants;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -34,11 +34,22 @@ public final class JavaSerialization {
     return text.contains(new String(HEADER, StandardCharsets.ISO_8859_1));
   }
 
-  public static boolean isString(byte[] value) {
-    return hasHeader(value) && value[HEADER.length] == ObjectStreamConstants.TC_STRING;
+  /** Returns the string that {@code value} serializes, if it is exactly one string. */
+  public static Optional<String> decodeString(byte[] value) {
+    try {
+      return hasHeader(value)
+              && new ObjectStreamParser(value).readRoot() instanceof StringValue string
+          ? Optional.of(string.text())
+          : Optional.empty();
+    } catch (IOException malformed) {
+      return Optional.empty();
+    }
   }
 
-  /** Returns a serialized object as JSON, and any other or malformed {@code value} unchanged. */
+  /**
+   * Returns a serialized object as JSON, and any other or malformed {@code value} unchanged. It
+   * needs Jackson, so the agent must not call it.
+   */
   public static Bytes convertToJson(Bytes value) {
     if (!hasHeader(value.unwrap())) {
       return value;

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.math.BigDecimal;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -56,6 +58,25 @@ class JavaSerializationTest {
     assertThat(
             KeyPattern.inferPattern(RedisText.escapeBytes(Bytes.wrap(serializeObject("cart:7")))))
         .isEqualTo("cart:{} (serialized)");
+  }
+
+  @Test
+  void namesAKeyWithoutTheLibrariesThatTheAgentLacks() throws Exception {
+    URL[] classPath = {RedisText.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (URLClassLoader loader = new URLClassLoader(classPath, null)) {
+      Class<?> bytesType = loader.loadClass(Bytes.class.getName());
+      Object key =
+          bytesType
+              .getMethod("wrap", byte[].class)
+              .invoke(null, (Object) serializeObject("cart:7"));
+
+      assertThat(
+              loader
+                  .loadClass(RedisText.class.getName())
+                  .getMethod("escapeBytes", bytesType)
+                  .invoke(null, key))
+          .isEqualTo("cart:7 (serialized)");
+    }
   }
 
   @Test

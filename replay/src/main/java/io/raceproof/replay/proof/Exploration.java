@@ -91,7 +91,7 @@ final class Exploration {
         addDoubt(e.toVerdict());
       }
     }
-    checkRequestsAdmitted();
+    findRejectedRequest().ifPresent(this::addDoubt);
     return firstDoubt != null
         ? firstDoubt
         : new Verdict.Refuted(
@@ -186,25 +186,24 @@ final class Exploration {
             .anyMatch(
                 access -> !options.recordedBuild || plan.isContested(access.resource().key()));
     if (!reached && firstDoubt == null) {
-      checkRequestsAdmitted();
-      throw runner.explainDivergence(
-          "In the sandbox, neither request reaches " + plan.contested().key(),
-          "give the services in the catalog the settings and credentials that they need");
+      Verdict.Inconclusive doubt =
+          findRejectedRequest()
+              .orElse(
+                  new Verdict.Inconclusive(
+                      "In the sandbox, neither request reaches " + plan.contested().key(),
+                      "give the services in the catalog the settings and credentials that they need"));
+      throw runner.explainDivergence(doubt.reason(), doubt.remedy());
     }
   }
 
-  private void checkRequestsAdmitted() {
+  private Optional<Verdict.Inconclusive> findRejectedRequest() {
     List<Event> injected =
         references.values().stream()
             .flatMap(result -> result.run().steps().stream())
             .filter(step -> step.execution() == RunStep.Execution.INJECTED)
             .map(RunStep::event)
             .toList();
-    Optional<Verdict.Inconclusive> doubt =
-        RejectedRequests.findDoubt(plan.recording().streamEvents().toList(), injected);
-    if (doubt.isPresent() && firstDoubt == null) {
-      throw runner.explainDivergence(doubt.get().reason(), doubt.get().remedy());
-    }
+    return RejectedRequests.findDoubt(plan.recording().streamEvents().toList(), injected);
   }
 
   /** A stubbed call that some serial run omits is judged by what its real callee does. */
