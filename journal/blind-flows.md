@@ -3,7 +3,7 @@
 The fleet's scenarios were known when the oracle was written, so they are no measure of unseen code. These flows were written by a
 model that had seen neither the detector nor its scenarios, as ordinary services on JDK HTTP, Jedis and Lettuce. They are
 model-labelled; an audit of store contents and third-party calls confirmed that each bug did harm and no correct flow did. Each round's
-first score was taken before anyone who knew the detector read its code. The flows are not part of this repository.
+first score was taken before its flows were read or used to change the detector. The flows are not part of this repository.
 
 ## Round 1
 
@@ -52,3 +52,12 @@ replays were still waiting.
 Rerunning round 2 showed that the rule for expiring records was too wide: it hid a one-use code that opens two sessions. A spare record
 is now bookkeeping only if no run refuses to issue it. A rerun of round 3 also marked a decimal counter `incomplete`, because the value
 before `INCRBYFLOAT` is computed with rounding and so looked like an unrecorded write.
+
+## Round 4
+
+A second model wrote this round. First score: 20 of 22 bugs (91%), no false report on 22 correct flows, 1.0 reports per bug. Both
+misses were `inconclusive`, and neither is fixed:
+
+- A list's length is used as a registration number. The stale value is only copied into a record, which correct code does too.
+- Neither of two approvals issues the permit. The fix from round 2 did not apply, because ids that are words give each entity its own
+  sites until the agent has seen enough of them, so no example of the issuing path was attached to the witness.

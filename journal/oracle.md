@@ -39,9 +39,22 @@ separates it: the actors agree on a change, contradict each other nowhere, and d
 
 ## Model results
 
-`HarmOracleTest` judges every interleaving of 65 model scenarios in about 6 s. They were written with the rules in view, so they are
+`HarmOracleTest` judges every interleaving of its model scenarios, 65 at first, in about 6 s. They were written with the rules in view, so they are
 regression tests and no score. The first run failed 4:
 
 - Three misses had one cause: a read and a write on one source line have one site, so the write looked like a retry of the read.
 - One false report: the duplicate-effect rule rightly declined a borrowed acceptance, and the stale-check rule then reported the same
   surplus call as a novel cell. Surplus calls now belong to the first rule alone.
+
+## What real runs changed
+
+The first runs on the generated fleet found 15 of 15 and then 29 of 29 bugs with no false report. Later seeds showed three misses, all
+in how the oracle reads keys, and none in the rules:
+
+| Miss | Cause |
+|---|---|
+| A reversed overwrite of a key named by a hash of the id | No request contained the key's token, so it looked like a global gauge |
+| The same for an id inside a stream entry | A change for ids that are words parsed the RESP frame as a form, and dropped everything before the first `=` |
+| A coupon whose order keys are name-based UUIDs | Every unknown UUID was masked as random |
+
+`blind-flows.md` has the rules that unseen code added.
