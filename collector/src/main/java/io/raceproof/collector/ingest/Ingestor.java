@@ -1,5 +1,7 @@
 package io.raceproof.collector.ingest;
 
+import java.util.HashMap;
+import java.util.Set;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.StorageQueue;
@@ -33,7 +35,8 @@ public final class Ingestor {
   private final Scheduler scheduler;
   private final Consumer<EmitterRegistration> onRegistration;
   private final Map<EmitterLink, Long> emitterIds = new LinkedHashMap<>();
-  private Frame.Welcome welcome = new Frame.Welcome(List.of());
+  private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
+private Frame.Welcome welcome = new Frame.Welcome(List.of());
   private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
   private long acknowledgedEventCount;
 
@@ -108,6 +111,12 @@ public final class Ingestor {
     }
   }
 
+  /** Returns the acknowledged events that each connected emitter has last reported. */
+  public Map<Long, Long> listAcknowledgedByEmitter() {
+    acknowledgedByEmitter.keySet().retainAll(Set.copyOf(emitterIds.values()));
+    return Map.copyOf(acknowledgedByEmitter);
+  }
+
   public int getConnectionCount() {
     return emitterIds.size();
   }
@@ -144,7 +153,8 @@ public final class Ingestor {
     if (header.id().emitterId() != emitterId || sequence < 0) {
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
     }
-    admission.observeBatch(header);
+    acknowledgedByEmitter.merge(emitterId, header.ledger().acknowledged(), Math::max);
+admission.observeBatch(header);
     Refusal refusal = admission.findRefusal(header.id());
     if (refusal != null) {
       refuseBatch(link, header, refusal);

@@ -228,7 +228,7 @@ public final class CollectorNode {
     return new CollectorStatus(
         ingestion,
         windowCounter.getCounts(),
-        owner.getSeals().listProgress(),
+        owner.getSeals().listProgress(), ingestor.listAcknowledgedByEmitter(),
         defects,
         shards.listHotKeys(),
         drained);

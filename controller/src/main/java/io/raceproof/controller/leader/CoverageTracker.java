@@ -11,8 +11,6 @@ import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +29,6 @@ final class CoverageTracker {
   private static final int RECENT_SECOND_COUNT = 120;
   private static final int MAX_SHOWN_DEFECTS = 100;
   private static final int MAX_EMITTERS_PER_COMMAND = 15_000;
-  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(4);
 
   private final StateAccess access;
   private final Map<Long, CollectorStatus> statuses = new HashMap<>();
@@ -41,25 +38,13 @@ final class CoverageTracker {
   private final NavigableMap<Long, Map<Long, CollectorStatus.WindowSecond>> recentSeconds =
       new TreeMap<>();
 
-  /** The recent values of {@code analyzedGrowth}, the sum of all increases in analyzed events. */
-  private final NavigableMap<Instant, Long> analyzedGrowthByTime = new TreeMap<>();
-
-  private long analyzedGrowth;
-
   CoverageTracker(StateAccess access) {
     this.access = access;
   }
 
   void recordStatus(long incarnation, CollectorStatus status) {
     statuses.put(incarnation, status);
-    analyzedGrowthByTime.putIfAbsent(access.getTime(), analyzedGrowth);
-    analyzedGrowthByTime.headMap(access.getTime().minus(MAX_STATUS_AGE)).clear();
     for (EmitterProgress progress : status.emitters()) {
-      EmitterProgress previous = progressByEmitter.get(progress.emitterId());
-      analyzedGrowth +=
-          previous == null
-              ? 0
-              : selectNewer(previous, progress).analyzedEvents() - previous.analyzedEvents();
       progressByEmitter.merge(progress.emitterId(), progress, CoverageTracker::selectNewer);
     }
     for (CollectorStatus.WindowSecond second : status.windows().recentSeconds()) {
@@ -87,18 +72,13 @@ final class CoverageTracker {
         .toList();
   }
 
-  /**
-   * Returns the events that collectors have not shuffled. Those analyzed since their statuses were
-   * taken are subtracted, because an emitter's newer progress already counts them.
-   */
+  /** Returns the events that emitters have reported as acknowledged and that their owners do not know of yet. */
   long countPendingEvents(ControllerState state) {
-    long reportedCount =
-        listStatuses(state).stream().mapToLong(status -> status.ingestion().pendingEvents()).sum();
-    long analyzedCount =
-        analyzedGrowthByTime.isEmpty()
-            ? 0
-            : analyzedGrowth - analyzedGrowthByTime.firstEntry().getValue();
-    return Math.max(0, reportedCount - Math.max(0, analyzedCount));
+    Map<Long, Long> reported = new HashMap<>();
+    listStatuses(state).forEach(status -> status.acknowledgedByEmitter().forEach((emitterId, count) -> reported.merge(emitterId, count, Math::max)));
+    return state.getRoster().listEntries().stream().map(entry -> entry.registration().origin().emitterId())
+        .mapToLong(emitterId -> reported.getOrDefault(emitterId, 0L) - findProgress(state, emitterId).map(progress -> progress.ledger().acknowledged()).orElse(0L))
+        .filter(count -> count > 0).sum();
   }
 
   Optional<EmitterProgress> findProgress(ControllerState state, long emitterId) {

@@ -1,5 +1,7 @@
 package io.raceproof.controller.leader;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.controller.state.EpochMicros;
@@ -33,7 +35,8 @@ class MembershipTest {
   private static final Member FIRST = createCollector("first", 11);
   private static final Member SECOND = createCollector("second", 22);
 
-  private TestLeader leader;
+  private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
+private TestLeader leader;
 
   @BeforeEach
   void startLeader(@TempDir Path directory) throws IOException {
@@ -42,7 +45,9 @@ class MembershipTest {
     sendStatus(SECOND, List.of());
   }
 
-  @Test
+  
+
+@Test
   void silentCollectorLosesItsPartitionsButNotItsWindowCounts() throws IOException {
     for (int second = 0; second < 10; second++) {
       leader.advanceSeconds(1);
@@ -82,7 +87,18 @@ class MembershipTest {
   }
 
   @Test
-  void ledgerDoesNotDropWhileANewOwnerReadsTheLog() throws IOException {
+void ledgerCountsUnshuffledEventsOnceWhenTwoCollectorsReportThem() throws IOException {
+  registerEmitter(1, "pod-a", 60);
+  acknowledgedByEmitter.put(1L, 250L);
+  sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
+  acknowledgedByEmitter.put(1L, 300L);
+  sendStatus(SECOND, List.of());
+
+  assertThat(leader.getStatus().events().acknowledged()).isEqualTo(300);
+  assertThat(leader.getStatus().events().pending()).isEqualTo(110);
+}
+
+@Test void ledgerDoesNotDropWhileANewOwnerReadsTheLog() throws IOException {
     registerEmitter(1, "pod-a", 60);
     sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
     leader.advanceSeconds(5);
@@ -206,7 +222,7 @@ class MembershipTest {
         new CollectorStatus(
             new CollectorStatus.Ingestion(0, 0, 0, 0, 0, 0, false, ""),
             new CollectorStatus.Windows(1, 100, 0, List.of()),
-            List.of(emitters),
+            List.of(emitters), acknowledgedByEmitter,
             defects,
             List.of(),
             false);
