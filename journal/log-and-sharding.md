@@ -79,6 +79,11 @@ also had 3 MiB buffers. With the default 32 MiB:
 At ten times capacity only a slice's first second can arrive before its deadline, and this history had no complete candidate.
 With real processes and disks capped at 512 KiB/s, the share was 70%.
 
+One seed had hidden a fault. Over seeds 1 to 7, recording was still pausing 25 to 38 s after the load ended: outboxes full of late
+batches dropped even light traffic, and those drops started the next pause. Ignoring late batches as a sign of lag changed nothing.
+Letting light traffic past a full outbox ended the pauses within 28 s on every seed. The share over those seeds is 74% to 88%, so
+the committed test's seed, at 82%, passes a bound that three others miss.
+
 ## Restarts multiplied the copies
 
 A restarted collector does not know who holds its other copies, so it copies its log again when a peer leaves. After 11 power

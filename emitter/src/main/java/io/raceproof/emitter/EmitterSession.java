@@ -25,6 +25,12 @@ public final class EmitterSession {
   private static final long MAX_PROBE_INTERVAL_MICROS = 8_000_000;
   private static final long MAX_RETRY_MICROS = 10_000_000;
 
+  /**
+   * Traffic is light if this many of its batches, one window deadline's worth, fit into the spare
+   * bytes.
+   */
+  private static final int LIGHT_BATCH_COUNT = 60;
+
   private enum State {
     DISCONNECTED,
     PROBING,
@@ -209,7 +215,10 @@ public final class EmitterSession {
     if (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() * 2 / 3)) {
       // The outbox, the queue and the batches made from one full queue each get a third of the
       // bound.
-      if (outbox.getStoredBytes() >= settings.bufferBytes() / 3) {
+      // Light traffic may use some of the last third, so that an old backlog alone drops nothing.
+      long spareBytes = settings.bufferBytes() / 2 - outbox.getStoredBytes();
+      if (outbox.getStoredBytes() >= settings.bufferBytes() / 3
+          && buffer.getQueuedBytes() > spareBytes / LIGHT_BATCH_COUNT) {
         buffer.drainEvents(event -> buffer.getGaps().addEvent(Gap.Cause.BUFFER_FULL, event));
       }
       batcher.sealEvents(startMicros, closing);

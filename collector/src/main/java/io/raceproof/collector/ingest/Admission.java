@@ -140,9 +140,11 @@ public final class Admission {
   void observeBatch(BatchHeader header) {
     long ageMicros =
         header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
-    // Emitters send late batches last, so those do not delay a new slice.
-    if (ageMicros > BACKLOG_MICROS
-        && ageMicros < CollectorSettings.DEFAULT.getWindowDeadlineMicros()) {
+    // Emitters send late batches only when nothing else waits, so those show no lack of capacity.
+    if (ageMicros >= CollectorSettings.DEFAULT.getWindowDeadlineMicros()) {
+      return;
+    }
+    if (ageMicros > BACKLOG_MICROS) {
       backlogUntilMicros = scheduler.getMonotonicMicros() + BACKLOG_MICROS / 2;
     }
     if (ageMicros > SAMPLE_AFTER_MICROS

@@ -1,7 +1,5 @@
 package io.raceproof.collector.ingest;
 
-import java.util.HashMap;
-import java.util.Set;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.StorageQueue;
@@ -12,9 +10,11 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.wire.Frame;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -36,7 +36,7 @@ public final class Ingestor {
   private final Consumer<EmitterRegistration> onRegistration;
   private final Map<EmitterLink, Long> emitterIds = new LinkedHashMap<>();
   private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
-private Frame.Welcome welcome = new Frame.Welcome(List.of());
+  private Frame.Welcome welcome = new Frame.Welcome(List.of());
   private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
   private long acknowledgedEventCount;
 
@@ -154,7 +154,7 @@ private Frame.Welcome welcome = new Frame.Welcome(List.of());
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
     }
     acknowledgedByEmitter.merge(emitterId, header.ledger().acknowledged(), Math::max);
-admission.observeBatch(header);
+    admission.observeBatch(header);
     Refusal refusal = admission.findRefusal(header.id());
     if (refusal != null) {
       refuseBatch(link, header, refusal);

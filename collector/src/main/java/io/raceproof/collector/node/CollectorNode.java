@@ -228,7 +228,8 @@ public final class CollectorNode {
     return new CollectorStatus(
         ingestion,
         windowCounter.getCounts(),
-        owner.getSeals().listProgress(), ingestor.listAcknowledgedByEmitter(),
+        owner.getSeals().listProgress(),
+        ingestor.listAcknowledgedByEmitter(),
         defects,
         shards.listHotKeys(),
         drained);

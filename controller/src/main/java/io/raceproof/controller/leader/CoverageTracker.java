@@ -72,13 +72,28 @@ final class CoverageTracker {
         .toList();
   }
 
-  /** Returns the events that emitters have reported as acknowledged and that their owners do not know of yet. */
+  /**
+   * Returns the events that emitters have reported as acknowledged and that their owners do not
+   * know of yet.
+   */
   long countPendingEvents(ControllerState state) {
     Map<Long, Long> reported = new HashMap<>();
-    listStatuses(state).forEach(status -> status.acknowledgedByEmitter().forEach((emitterId, count) -> reported.merge(emitterId, count, Math::max)));
-    return state.getRoster().listEntries().stream().map(entry -> entry.registration().origin().emitterId())
-        .mapToLong(emitterId -> reported.getOrDefault(emitterId, 0L) - findProgress(state, emitterId).map(progress -> progress.ledger().acknowledged()).orElse(0L))
-        .filter(count -> count > 0).sum();
+    listStatuses(state)
+        .forEach(
+            status ->
+                status
+                    .acknowledgedByEmitter()
+                    .forEach((emitterId, count) -> reported.merge(emitterId, count, Math::max)));
+    return state.getRoster().listEntries().stream()
+        .map(entry -> entry.registration().origin().emitterId())
+        .mapToLong(
+            emitterId ->
+                reported.getOrDefault(emitterId, 0L)
+                    - findProgress(state, emitterId)
+                        .map(progress -> progress.ledger().acknowledged())
+                        .orElse(0L))
+        .filter(count -> count > 0)
+        .sum();
   }
 
   Optional<EmitterProgress> findProgress(ControllerState state, long emitterId) {

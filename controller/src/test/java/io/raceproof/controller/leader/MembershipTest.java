@@ -1,7 +1,5 @@
 package io.raceproof.controller.leader;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.controller.state.EpochMicros;
@@ -25,7 +23,9 @@ import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class MembershipTest {
   private static final Member SECOND = createCollector("second", 22);
 
   private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
-private TestLeader leader;
+  private TestLeader leader;
 
   @BeforeEach
   void startLeader(@TempDir Path directory) throws IOException {
@@ -45,9 +45,7 @@ private TestLeader leader;
     sendStatus(SECOND, List.of());
   }
 
-  
-
-@Test
+  @Test
   void silentCollectorLosesItsPartitionsButNotItsWindowCounts() throws IOException {
     for (int second = 0; second < 10; second++) {
       leader.advanceSeconds(1);
@@ -87,18 +85,19 @@ private TestLeader leader;
   }
 
   @Test
-void ledgerCountsUnshuffledEventsOnceWhenTwoCollectorsReportThem() throws IOException {
-  registerEmitter(1, "pod-a", 60);
-  acknowledgedByEmitter.put(1L, 250L);
-  sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
-  acknowledgedByEmitter.put(1L, 300L);
-  sendStatus(SECOND, List.of());
+  void ledgerCountsUnshuffledEventsOnceWhenTwoCollectorsReportThem() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    acknowledgedByEmitter.put(1L, 250L);
+    sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
+    acknowledgedByEmitter.put(1L, 300L);
+    sendStatus(SECOND, List.of());
 
-  assertThat(leader.getStatus().events().acknowledged()).isEqualTo(300);
-  assertThat(leader.getStatus().events().pending()).isEqualTo(110);
-}
+    assertThat(leader.getStatus().events().acknowledged()).isEqualTo(300);
+    assertThat(leader.getStatus().events().pending()).isEqualTo(110);
+  }
 
-@Test void ledgerDoesNotDropWhileANewOwnerReadsTheLog() throws IOException {
+  @Test
+  void ledgerDoesNotDropWhileANewOwnerReadsTheLog() throws IOException {
     registerEmitter(1, "pod-a", 60);
     sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
     leader.advanceSeconds(5);
@@ -222,7 +221,8 @@ void ledgerCountsUnshuffledEventsOnceWhenTwoCollectorsReportThem() throws IOExce
         new CollectorStatus(
             new CollectorStatus.Ingestion(0, 0, 0, 0, 0, 0, false, ""),
             new CollectorStatus.Windows(1, 100, 0, List.of()),
-            List.of(emitters), acknowledgedByEmitter,
+            List.of(emitters),
+            acknowledgedByEmitter,
             defects,
             List.of(),
             false);

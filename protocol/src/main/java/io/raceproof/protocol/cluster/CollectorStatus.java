@@ -1,13 +1,14 @@
 package io.raceproof.protocol.cluster;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One collector's share of the cluster status. Counts are cumulative for its incarnation.
  *
  * @param emitters the emitters that the collector owns
- * @param acknowledgedByEmitter for the emitters connected here, the acknowledged events in the newest ledger that each has sent, which its owner sees only after the shuffle
+ * @param acknowledgedByEmitter for the emitters connected here, the acknowledged events in the
+ *     newest ledger that each has sent, which its owner sees only after the shuffle
  * @param defects what holds up or invalidates recent windows, among {@code emitters}. A late batch
  *     may overlap windows that were complete before it arrived
  * @param drained whether the collector owns no partition and other collectors hold its batches
@@ -15,14 +16,16 @@ import java.util.List;
 public record CollectorStatus(
     Ingestion ingestion,
     Windows windows,
-    List<EmitterProgress> emitters, Map<Long, Long> acknowledgedByEmitter,
+    List<EmitterProgress> emitters,
+    Map<Long, Long> acknowledgedByEmitter,
     List<WindowDefect> defects,
     List<HotKey> hotKeys,
     boolean drained) {
   /**
    * The receiving side of a collector.
    *
-   * @param pendingEvents acknowledged events that shards have not confirmed. A resent batch may count on two collectors
+   * @param pendingEvents acknowledged events that shards have not confirmed. A resent batch may
+   *     count on two collectors
    * @param refusalReason why batches are refused; empty if they are accepted
    */
   public record Ingestion(
