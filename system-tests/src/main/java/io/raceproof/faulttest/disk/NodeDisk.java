@@ -78,12 +78,17 @@ public record NodeDisk(Path root) {
     return writeCount;
   }
 
-  /** Overwrites up to one sector of a recently written file with random bytes, and describes it. */
+  /**
+   * Overwrites up to one sector with random bytes, and describes it. The file is the newest in one
+   * of the three directories written last.
+   */
   public String corruptSector(Random random) throws IOException {
+    Set<Path> seenDirectories = new HashSet<>();
     List<Path> files =
         listFiles().stream()
             .filter(file -> file.toFile().length() > SECTOR_BYTES)
             .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
+            .filter(file -> seenDirectories.add(file.getParent()))
             .limit(3)
             .toList();
     if (files.isEmpty()) {

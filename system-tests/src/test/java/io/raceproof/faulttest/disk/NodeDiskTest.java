@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +69,23 @@ class NodeDiskTest {
 
     assertThat(disk.findStored(List.of(whole, Bytes.ofUtf8("second batch"))))
         .containsExactly(whole);
+  }
+
+  @Test
+  void corruptsSegmentDespiteManyNewerFilesElsewhere() throws IOException {
+    String content = "x".repeat(1024);
+    Files.setLastModifiedTime(Files.writeString(file, content), FileTime.fromMillis(0));
+    Path blobDirectory = Files.createDirectory(disk.getDataDirectory().resolve("blobs"));
+    for (int index = 0; index < 10; index++) {
+      Files.writeString(blobDirectory.resolve("blob-" + index), content);
+    }
+
+    Random random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      disk.corruptSector(random);
+    }
+
+    assertThat(Files.readAllBytes(file)).isNotEqualTo(Bytes.ofUtf8(content).unwrap());
   }
 
   private void writeText(int offset, String text) throws IOException {
