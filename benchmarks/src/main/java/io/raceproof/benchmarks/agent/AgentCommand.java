@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.agent;
 
+import java.time.Duration;
 import io.raceproof.benchmarks.BenchOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,8 +39,8 @@ public final class AgentCommand implements Callable<Integer> {
   @Option(names = "--rounds", description = "Number of rounds.")
   private int roundCount = 15;
 
-  @Option(names = "--warmup-requests", description = "Unmeasured requests to each variant.")
-  private int warmupRequestCount = 200_000;
+  @Option(names = "--warmup-seconds", description = "Limit on the wait for idle JIT compilers.")
+  private int warmupSeconds = 120;
 
   @Option(names = "--agent", description = "The agent jar to measure.")
   private Path agentJar = ROOT.resolve("agent/target/raceproof-agent.jar");
@@ -64,7 +65,7 @@ public final class AgentCommand implements Callable<Integer> {
     BenchOptions.requirePositive("--rate", rate);
     BenchOptions.requirePositive("--seconds", seconds);
     BenchOptions.requirePositive("--rounds", roundCount);
-    BenchOptions.requirePositive("--warmup-requests", warmupRequestCount);
+    BenchOptions.requirePositive("--warmup-seconds", warmupSeconds);
     System.setProperty("sun.net.httpserver.nodelay", "true");
     long seed = options.getSeed();
     try (Dependencies dependencies = new Dependencies()) {
@@ -106,8 +107,7 @@ public final class AgentCommand implements Callable<Integer> {
       for (Variant variant : variants) {
         loads.add(
             () -> {
-              variant.warmUp(warmupRequestCount);
-              variant.awaitSteadyState(rate * seconds, getIntervalNanos());
+              variant.warmUp(rate * seconds, getIntervalNanos(), Duration.ofSeconds(warmupSeconds));
               return variant;
             });
       }

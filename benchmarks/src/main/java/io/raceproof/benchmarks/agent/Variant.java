@@ -1,5 +1,7 @@
 package io.raceproof.benchmarks.agent;
 
+import java.time.Duration;
+import java.time.Instant;
 import com.example.bench.CartService;
 import io.raceproof.protocol.io.JdkTools;
 import java.io.IOException;
@@ -12,7 +14,7 @@ import org.HdrHistogram.Histogram;
 final class Variant implements AutoCloseable {
   private static final long FLUSH_MILLIS = 300;
   private static final int CPU_COUNT = 2;
-  private static final int MAX_SETTLING_ROUND_COUNT = 20;
+  private static final int IDLE_ROUND_COUNT = 4;
   private static final double MAX_COMPILER_SHARE = 0.01;
 
   private final String name;
@@ -60,28 +62,14 @@ final class Variant implements AutoCloseable {
     load = new CartLoad(dependencies, process.getPort(), seed);
   }
 
-  /** Sends {@code requestCount} requests at the highest rate. */
-  void warmUp(int requestCount) throws InterruptedException, ExecutionException {
-    sendRequests(requestCount, 0);
-  }
-
   /**
-   * Runs unmeasured rounds until the JIT compiler is idle, since paced load takes branches that the
-   * warm-up did not. Then pins the service to the CPUs on which every variant is measured.
+   * Warms up at the highest rate and then at the measured one, which takes other branches. Then pins the service to the CPUs that all variants share.
    */
-  void awaitSteadyState(int requestCount, long intervalNanos)
-      throws IOException, InterruptedException, ExecutionException {
-    for (int round = 0, idleRoundCount = 0;
-        round < MAX_SETTLING_ROUND_COUNT && idleRoundCount < 2;
-        round++) {
-      CpuUsage before = process.readCpuUsage();
-      sendRequests(requestCount, intervalNanos);
-      CpuUsage usage = process.readCpuUsage().computeMeanSince(before, requestCount);
-      idleRoundCount =
-          usage.compilerMicros() < MAX_COMPILER_SHARE * usage.totalMicros()
-              ? idleRoundCount + 1
-              : 0;
-    }
+  void warmUp(int requestCount, long intervalNanos, Duration timeout) throws IOException, InterruptedException, ExecutionException {
+    Instant start = Instant.now();
+    awaitIdleCompiler(requestCount, 0, start.plus(timeout.dividedBy(2)));
+    boolean idle = awaitIdleCompiler(requestCount, intervalNanos, start.plus(timeout));
+    System.err.printf("bench: the JIT compiler of %s is %s after %d requests and %d s%n", name, idle ? "idle" : "still active", sentRequestCount, Duration.between(start, Instant.now()).toSeconds());
     process.pinThreads(CPU_COUNT);
   }
 
@@ -111,6 +99,19 @@ final class Variant implements AutoCloseable {
   @Override
   public void close() {
     process.close();
+  }
+
+  /** Sends unmeasured requests. Returns false if the compiler is still active at {@code deadline}. */
+  private boolean awaitIdleCompiler(int requestCount, long intervalNanos, Instant deadline) throws IOException, InterruptedException, ExecutionException {
+    int idleRoundCount = 0;
+    while (idleRoundCount < IDLE_ROUND_COUNT && Instant.now().isBefore(deadline)) {
+      CpuUsage before = process.readCpuUsage();
+      sendRequests(requestCount, intervalNanos);
+      CpuUsage usage = process.readCpuUsage().computeMeanSince(before, requestCount);
+      boolean idle = usage.compilerMicros() < MAX_COMPILER_SHARE * usage.totalMicros();
+      idleRoundCount = idle ? idleRoundCount + 1 : 0;
+    }
+    return idleRoundCount == IDLE_ROUND_COUNT;
   }
 
   private Histogram sendRequests(int requestCount, long intervalNanos)
