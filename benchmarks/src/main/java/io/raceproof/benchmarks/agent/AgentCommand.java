@@ -1,9 +1,9 @@
 package io.raceproof.benchmarks.agent;
 
-import java.time.Duration;
 import io.raceproof.benchmarks.BenchOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

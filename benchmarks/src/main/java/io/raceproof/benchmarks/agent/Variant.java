@@ -1,10 +1,10 @@
 package io.raceproof.benchmarks.agent;
 
-import java.time.Duration;
-import java.time.Instant;
 import com.example.bench.CartService;
 import io.raceproof.protocol.io.JdkTools;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -63,13 +63,20 @@ final class Variant implements AutoCloseable {
   }
 
   /**
-   * Warms up at the highest rate and then at the measured one, which takes other branches. Then pins the service to the CPUs that all variants share.
+   * Warms up at the highest rate and then at the measured one, which takes other branches. Then
+   * pins the service to the CPUs that all variants share.
    */
-  void warmUp(int requestCount, long intervalNanos, Duration timeout) throws IOException, InterruptedException, ExecutionException {
+  void warmUp(int requestCount, long intervalNanos, Duration timeout)
+      throws IOException, InterruptedException, ExecutionException {
     Instant start = Instant.now();
     awaitIdleCompiler(requestCount, 0, start.plus(timeout.dividedBy(2)));
     boolean idle = awaitIdleCompiler(requestCount, intervalNanos, start.plus(timeout));
-    System.err.printf("bench: the JIT compiler of %s is %s after %d requests and %d s%n", name, idle ? "idle" : "still active", sentRequestCount, Duration.between(start, Instant.now()).toSeconds());
+    System.err.printf(
+        "bench: the JIT compiler of %s is %s after %d requests and %d s%n",
+        name,
+        idle ? "idle" : "still active",
+        sentRequestCount,
+        Duration.between(start, Instant.now()).toSeconds());
     process.pinThreads(CPU_COUNT);
   }
 
@@ -101,8 +108,11 @@ final class Variant implements AutoCloseable {
     process.close();
   }
 
-  /** Sends unmeasured requests. Returns false if the compiler is still active at {@code deadline}. */
-  private boolean awaitIdleCompiler(int requestCount, long intervalNanos, Instant deadline) throws IOException, InterruptedException, ExecutionException {
+  /**
+   * Sends unmeasured requests. Returns false if the compiler is still active at {@code deadline}.
+   */
+  private boolean awaitIdleCompiler(int requestCount, long intervalNanos, Instant deadline)
+      throws IOException, InterruptedException, ExecutionException {
     int idleRoundCount = 0;
     while (idleRoundCount < IDLE_ROUND_COUNT && Instant.now().isBefore(deadline)) {
       CpuUsage before = process.readCpuUsage();
