@@ -13,7 +13,11 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.UnifiedJedis;
 
-/** The real service of the fault test: {@code /OPERATION/NAME/AMOUNT} on balances in Redis. */
+/**
+ * The real service of the fault test: {@code /NAME/OPERATION/AMOUNT} on balances in Redis. The
+ * agent distinguishes 1,024 first segments but only 32 later ones, so the name comes first to give
+ * each race its own code sites.
+ */
 public final class AccountService {
   /** Longer than a batch interval, so that one request's events span several batches. */
   private static final long PROCESSING_MILLIS = 400;
@@ -50,9 +54,9 @@ public final class AccountService {
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String[] segments = exchange.getRequestURI().getPath().split("/", -1);
-      String key = formatKey(segments[2]);
+      String key = formatKey(segments[1]);
       long balance =
-          switch (segments[1]) {
+          switch (segments[2]) {
             case "rewrite" -> depositByRewrite(key, Long.parseLong(segments[3]));
             case "increment" -> depositByIncrement(key, Long.parseLong(segments[3]));
             default -> readBalance(key);

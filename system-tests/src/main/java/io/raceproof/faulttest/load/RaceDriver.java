@@ -86,7 +86,7 @@ public final class RaceDriver implements AutoCloseable {
             IntStream.range(0, INSTANCE_COUNT)
                 .allMatch(
                     instance ->
-                        exchangeRequest(instance, ConflictKeys.READ_PATH + "health")
+                        exchangeRequest(instance, "/health" + ConflictKeys.READ_PATH)
                             .handle((response, failure) -> failure == null)
                             .join()))) {
       throw new IOException(
@@ -140,20 +140,21 @@ public final class RaceDriver implements AutoCloseable {
   private History.Conflict sendDeposits(
       History.Conflict.Kind intendedKind, String key, Duration deadline) throws IOException {
     String operation = intendedKind == History.Conflict.Kind.CORRECT ? "increment" : "rewrite";
-    String name = AccountService.parseName(key);
-    long initialBalance = sendRequest(2, ConflictKeys.AUDIT_PATH + name).join();
+    String accountPath = "/" + AccountService.parseName(key);
+    long initialBalance = sendRequest(2, accountPath + ConflictKeys.AUDIT_PATH).join();
     long startMicros = Micros.readClock();
     List<CompletableFuture<Long>> deposits =
         List.of(
-            sendRequest(0, "/" + operation + "/" + name + "/30"),
-            sendRequest(1, "/" + operation + "/" + name + "/45"));
+            sendRequest(0, accountPath + "/" + operation + "/30"),
+            sendRequest(1, accountPath + "/" + operation + "/45"));
     Polling.sleepMillis(200);
-    sendRequest(2, ConflictKeys.READ_PATH + name).join();
+    sendRequest(2, accountPath + ConflictKeys.READ_PATH).join();
     deposits.forEach(CompletableFuture::join);
     long endMicros = Micros.readClock();
     History.Conflict.Kind kind =
         intendedKind == History.Conflict.Kind.HARMFUL
-                && sendRequest(2, ConflictKeys.AUDIT_PATH + name).join() == initialBalance + 75
+                && sendRequest(2, accountPath + ConflictKeys.AUDIT_PATH).join()
+                    == initialBalance + 75
             ? History.Conflict.Kind.RACY
             : intendedKind;
     History.Conflict conflict = new History.Conflict(kind, key, startMicros, endMicros, deadline);
