@@ -57,4 +57,7 @@ in how the oracle reads keys, and none in the rules:
 | The same for an id inside a stream entry | A change for ids that are words parsed the RESP frame as a form, and dropped everything before the first `=` |
 | A coupon whose order keys are name-based UUIDs | Every unknown UUID was masked as random |
 
+Seed 25 then made a **false report**: "last order" per user and per shop, under keys named by digests of the two ids. Neither key held a
+request parameter, and two empty sets of parameters compared equal. Copies must now share a non-empty set of ids, digests included.
+
 `blind-flows.md` has the rules that unseen code added.

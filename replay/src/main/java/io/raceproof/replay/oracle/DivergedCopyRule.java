@@ -176,9 +176,9 @@ final class DivergedCopyRule implements HarmRule {
   private static boolean describeSameEntity(Comparison comparison, Cell source, Cell copy) {
     Inputs inputs = comparison.inputs();
     Set<String> entity =
-        inputs.findRequestTokens(source.resource().key() + " " + source.resource().field());
-    return entity.equals(
-            inputs.findRequestTokens(copy.resource().key() + " " + copy.resource().field()))
+        inputs.findIdTokens(source.resource().key() + " " + source.resource().field());
+    return !entity.isEmpty()
+        && entity.equals(inputs.findIdTokens(copy.resource().key() + " " + copy.resource().field()))
         && entity.stream().noneMatch(inputs::isRepeatedValue)
         && !inputs.isRepeatedValue(comparison.suspect().cells().getValue(source));
   }

@@ -85,6 +85,14 @@ final class Inputs {
     return repeatedValues.contains(value);
   }
 
+  /** Returns the tokens of {@code name} that may identify an entity, including digests of an id. */
+  Set<String> findIdTokens(String name) {
+    return Text.splitTokens(name)
+        .filter(
+            token -> isRequestToken(token) || (Text.containsDigit(token) && !token.matches("v\\d")))
+        .collect(Collectors.toSet());
+  }
+
   Set<String> findRequestTokens(String text) {
     return Text.splitTokens(text).filter(this::isRequestToken).collect(Collectors.toSet());
   }

@@ -178,13 +178,17 @@ final class Exploration {
 
   /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
   private void checkConflictReached() {
-    // Another build may keep the contested state under other keys.
+    // Another build may use other keys, but no access to such a store means that its hook is off.
+    String scheme = plan.contested().store().split(":", 2)[0];
     boolean reached =
         references.values().stream()
             .flatMap(solo -> solo.run().steps().stream())
             .flatMap(step -> step.event().accesses().stream())
             .anyMatch(
-                access -> !options.recordedBuild || plan.isContested(access.resource().key()));
+                access ->
+                    options.recordedBuild
+                        ? plan.isContested(access.resource().key())
+                        : access.resource().store().startsWith(scheme));
     if (!reached && firstDoubt == null) {
       Verdict.Inconclusive doubt =
           findRejectedRequest()

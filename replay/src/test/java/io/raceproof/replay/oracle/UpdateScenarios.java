@@ -207,6 +207,24 @@ final class UpdateScenarios {
                   client.set("last:shop:3", order);
                   return "ok";
                 }),
+        createTwin("last order under digests of user and shop")
+            .withRequests(
+                "/buy?user=u1&shop=p1&order=",
+                ORDERS,
+                (client, order) -> {
+                  client.set("last:c9d8f99652c7e817", order);
+                  client.set("latest:8d6a06235432efed", order);
+                  return "ok";
+                }),
+        createTwin("last order under names that no request holds")
+            .withRequests(
+                "/buy?order=",
+                ORDERS,
+                (client, order) -> {
+                  client.set("last:ann", order);
+                  client.set("latest:bakery", order);
+                  return "ok";
+                }),
         createTwin("presence and last-seen times")
             .withValue("presence:u1", "offline")
             .withRequests(
