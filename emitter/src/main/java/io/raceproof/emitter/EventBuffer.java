@@ -28,6 +28,9 @@ public final class EventBuffer {
   /** The limit on one event's request, response and keys. */
   public static final int MAX_EVENT_BYTES = 3 << 20;
 
+  /** A longer event's gap would also cover windows in which the fleet was recording. */
+  private static final long MAX_SAMPLED_DURATION_MICROS = 1_000_000;
+
   private static final int EVENT_OVERHEAD_BYTES = 320;
   private static final int ACCESS_OVERHEAD_BYTES = 160;
   private static final int MAX_UNWATCHED_COUNT = 32;
@@ -53,7 +56,8 @@ public final class EventBuffer {
 
   public void emitEvent(Event event) {
     long size = estimateBytes(event);
-    if (!sampling.keeps(event.position().startMicros())) {
+    long startMicros = event.position().startMicros();
+    if (!sampling.keeps(startMicros) && event.position().endMicros() - startMicros <= MAX_SAMPLED_DURATION_MICROS) {
       gaps.addEvent(Gap.Cause.SAMPLED_OUT, event);
     } else if (size > MAX_EVENT_BYTES) {
       gaps.addEvent(Gap.Cause.OVERSIZED_EVENT, event);

@@ -34,6 +34,12 @@ public final class OutsideOrder {
         }
       }
     }
+    List<Event> roots = plan.actors().roots().stream().sorted(Events.BY_START).toList();
+    for (int laterIndex = 1; laterIndex < roots.size(); laterIndex++) {
+      for (Event earlier : roots.subList(0, laterIndex)) {
+        removeOpposingEdges(earlier, roots.get(laterIndex));
+      }
+    }
   }
 
   /**
@@ -66,7 +72,7 @@ public final class OutsideOrder {
     return received.stream()
         .filter(input -> precedes(input, late))
         .flatMap(input -> listEdges(input).stream())
-        .anyMatch(edge -> edge.certain && precedesOutput(early, edge.output));
+        .anyMatch(edge -> (edge.certain || isResponse(edge.output)) && precedesOutput(early, edge.output));
   }
 
   private static boolean precedesOutput(Event event, Event output) {
@@ -121,6 +127,28 @@ public final class OutsideOrder {
         }
       }
     }
+  }
+
+  /**
+   * Clock uncertainty can leave edges in both directions, and a schedule must then break one. If a
+   * client may have waited for one request before sending the other, that direction stays.
+   */
+  private void removeOpposingEdges(Event earlier, Event later) {
+    if (mayFollowResponse(earlier, later) && (!mayFollowResponse(later, earlier) || plan.recording().followsByValues(earlier, later))) {
+      removeUncertainEdges(earlier, later);
+    } else if (mayFollowResponse(later, earlier)) {
+      removeUncertainEdges(later, earlier);
+    }
+  }
+
+  private boolean mayFollowResponse(Event root, Event otherRoot) {
+    return isResponse(otherRoot) && listEdges(root).stream().anyMatch(edge -> edge.output.equals(otherRoot));
+  }
+
+  private void removeUncertainEdges(Event senderRoot, Event receiverRoot) {
+    edgesByInput.forEach((input, edges) -> edges.removeIf(edge -> !edge.certain
+        && input.traceId() == receiverRoot.position().traceId()
+        && edge.output.position().traceId() == senderRoot.position().traceId()));
   }
 
   private boolean isDeliveredBefore(Event first, Event second) {
@@ -198,11 +226,15 @@ public final class OutsideOrder {
 
   private boolean isOutput(Event event) {
     return switch (event.kind()) {
-      case ENTRY -> event.getPath().depth() == 1 && !event.operation().response().isEmpty();
+      case ENTRY -> isResponse(event);
       case CALL -> isOutsideCall(event);
       case COMMAND -> Events.isPublish(event) || Events.isWrite(event);
       case VALUES, JOIN -> false;
     };
+  }
+
+  private static boolean isResponse(Event event) {
+    return event.kind() == EventKind.ENTRY && event.getPath().depth() == 1 && !event.operation().response().isEmpty();
   }
 
   private static long getOutputMicros(Event output) {

@@ -1,5 +1,7 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.analysis.trace.TraceBodies;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -94,4 +96,23 @@ public final class Recording {
         .flatMap(Optional::stream)
         .filter(entry -> entry.kind() == EventKind.ENTRY);
   }
+
+  /** Whether the trace of {@code root} saw a value that the other wrote, and not the reverse. */
+  boolean followsByValues(Event root, Event otherRoot) {
+    return readsFrom(root, otherRoot) && !readsFrom(otherRoot, root);
+  }
+
+  private boolean readsFrom(Event readerRoot, Event writerRoot) {
+    List<Access> reads = listAccesses(readerRoot);
+    return listAccesses(writerRoot).stream()
+        .filter(write -> write.type().isWrite() && write.after().kind() != ValueSummary.Kind.UNKNOWN)
+        .anyMatch(write -> reads.stream().anyMatch(read -> read.resource().equals(write.resource()) && read.before().equals(write.after())));
+  }
+
+  private List<Access> listAccesses(Event root) {
+    return streamEvents()
+        .filter(event -> event.position().traceId() == root.position().traceId())
+        .flatMap(event -> event.accesses().stream()).toList();
+  }
+
 }
