@@ -46,6 +46,10 @@ final class WitnessQueue {
     witnesses.add(witness);
   }
 
+  long getNextOfferMicros() {
+    return nextOfferMicros;
+  }
+
   boolean isDue(long monotonicMicros) {
     return monotonicMicros >= nextOfferMicros;
   }

@@ -41,6 +41,7 @@ final class AdmissionService implements CandidateSink {
    */
   private static final int MAX_RECENT_RESERVATIONS = 64;
 
+  private static final long RETRY_MILLIS_PER_JOB = 5;
   private static final long MAX_RETRY_MILLIS = 30_000;
   private static final OfferDecision ACCEPTED = new OfferDecision(true, 100);
   private static final OfferDecision DEFERRED = new OfferDecision(false, 1000);
@@ -102,7 +103,10 @@ final class AdmissionService implements CandidateSink {
       access.commitCommand(
           new StateCommand.MarkIncomplete(
               witness, Conflict.of(candidate), reason, access.getTime()));
-    } else if (access.callLocked(state -> state.getJobs().listJobs().size() >= JobTable.MAX_JOBS)) {
+    } else if (witness.anomaly() == Anomaly.NONE && countJobs() >= getQueueLimit(Priority.NEW_CLASS, 0)) {
+      // Its reservation has expired. A failure would make the collector resend it and pin its log.
+      access.runLocked(state -> shedCount++);
+    } else if (countJobs() >= JobTable.MAX_JOBS) {
       throw new IOException("the replay queue is full at " + JobTable.MAX_JOBS + " jobs");
     } else {
       access.commitCommand(
@@ -118,6 +122,10 @@ final class AdmissionService implements CandidateSink {
                     reservation ->
                         reservation.witness().first().equals(witness.first())
                             && reservation.witness().second().equals(witness.second())));
+  }
+
+  private int countJobs() throws IOException {
+    return access.callLocked(state -> state.getJobs().listJobs().size());
   }
 
   private OfferDecision decideOffer(ControllerState state, WitnessOffer offer, int slotCount) {
@@ -151,7 +159,7 @@ final class AdmissionService implements CandidateSink {
     ClassHistory classHistory = history.getClassHistory(witness);
     long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
     if (classJobCount >= classHistory.getMaxQueuedCount()) {
-      return DEFERRED;
+      return deferBehindQueue(jobs);
     }
     int jobCount = jobs.listJobs().size() + reservations.size();
     long nowMillis = access.getTime().toEpochMilli();
@@ -173,9 +181,14 @@ final class AdmissionService implements CandidateSink {
     }
     if (priority == Priority.NEW_ANOMALY || priority == Priority.NEW_CLASS) {
       shedCount++;
-      return DEFERRED;
+      return priority == Priority.NEW_ANOMALY ? DEFERRED : deferBehindQueue(jobs);
     }
     return RESAMPLE_DEFERRED;
+  }
+
+  /** Every collector repeats each deferred offer, so the delay grows with the number of jobs. */
+  private static OfferDecision deferBehindQueue(JobTable jobs) {
+    return new OfferDecision(false, Math.max(DEFERRED.retryAfterMillis(), RETRY_MILLIS_PER_JOB * jobs.listJobs().size()));
   }
 
   private boolean canStartAssembly() {

@@ -43,6 +43,10 @@ class ReplaySchedulingTest {
     assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
     assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(3500 - 3072);
 
+    leader.submitWitness(createWitness(8000, 1, Anomaly.NONE));
+    assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
+    assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(3501 - 3072);
+
     Witness anomaly = createAnomaly(9000);
     assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
     leader.submitWitness(anomaly);
