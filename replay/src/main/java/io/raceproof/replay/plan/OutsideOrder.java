@@ -130,15 +130,23 @@ public final class OutsideOrder {
   }
 
   /**
-   * Clock uncertainty can leave edges in both directions, and a schedule must then break one. If a
-   * client may have waited for one request before sending the other, that direction stays.
+   * Clock uncertainty can leave edges in both directions, and a schedule must then break one. The
+   * direction that stays is the one in which a client may have waited for a response, or else that of the
+   * values read, or else that of the clocks.
    */
   private void removeOpposingEdges(Event earlier, Event later) {
-    if (mayFollowResponse(earlier, later) && (!mayFollowResponse(later, earlier) || plan.recording().followsByValues(earlier, later))) {
-      removeUncertainEdges(earlier, later);
-    } else if (mayFollowResponse(later, earlier)) {
-      removeUncertainEdges(later, earlier);
+    if (!mayFollowOutput(earlier, later) || !mayFollowOutput(later, earlier)) {
+      return;
     }
+    boolean reversed =
+        mayFollowResponse(earlier, later) == mayFollowResponse(later, earlier)
+            ? plan.recording().followsByValues(earlier, later)
+            : mayFollowResponse(earlier, later);
+    removeUncertainEdges(reversed ? earlier : later, reversed ? later : earlier);
+  }
+
+  private boolean mayFollowOutput(Event root, Event otherRoot) {
+    return listEdges(root).stream().anyMatch(edge -> edge.output.position().traceId() == otherRoot.position().traceId());
   }
 
   private boolean mayFollowResponse(Event root, Event otherRoot) {
