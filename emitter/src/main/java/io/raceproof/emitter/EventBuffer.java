@@ -57,7 +57,8 @@ public final class EventBuffer {
   public void emitEvent(Event event) {
     long size = estimateBytes(event);
     long startMicros = event.position().startMicros();
-    if (!sampling.keeps(startMicros) && event.position().endMicros() - startMicros <= MAX_SAMPLED_DURATION_MICROS) {
+    if (!sampling.keeps(startMicros)
+        && event.position().endMicros() - startMicros <= MAX_SAMPLED_DURATION_MICROS) {
       gaps.addEvent(Gap.Cause.SAMPLED_OUT, event);
     } else if (size > MAX_EVENT_BYTES) {
       gaps.addEvent(Gap.Cause.OVERSIZED_EVENT, event);

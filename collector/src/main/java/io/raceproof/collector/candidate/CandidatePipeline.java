@@ -122,9 +122,10 @@ public final class CandidatePipeline {
     List<WitnessOffer> offers =
         dueOffers.stream()
             // A class pins the log until its first offer, so repeated offers must not displace it.
-.sorted(Comparator.comparing((WitnessOffer offer) -> !getQueue(offer.witness()).isPinned())
-.thenComparing(offer -> offer.witness().anomaly())
-.thenComparingLong(offer -> getQueue(offer.witness()).getNextOfferMicros()))
+            .sorted(
+                Comparator.comparing((WitnessOffer offer) -> !getQueue(offer.witness()).isPinned())
+                    .thenComparing(offer -> offer.witness().anomaly())
+                    .thenComparingLong(offer -> getQueue(offer.witness()).getNextOfferMicros()))
             .limit(capacity)
             .toList();
     if (offers.isEmpty()) {

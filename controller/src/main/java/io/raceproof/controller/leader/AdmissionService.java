@@ -103,7 +103,8 @@ final class AdmissionService implements CandidateSink {
       access.commitCommand(
           new StateCommand.MarkIncomplete(
               witness, Conflict.of(candidate), reason, access.getTime()));
-    } else if (witness.anomaly() == Anomaly.NONE && countJobs() >= getQueueLimit(Priority.NEW_CLASS, 0)) {
+    } else if (witness.anomaly() == Anomaly.NONE
+        && countJobs() >= getQueueLimit(Priority.NEW_CLASS, 0)) {
       // Its reservation has expired. A failure would make the collector resend it and pin its log.
       access.runLocked(state -> shedCount++);
     } else if (countJobs() >= JobTable.MAX_JOBS) {
@@ -188,7 +189,9 @@ final class AdmissionService implements CandidateSink {
 
   /** Every collector repeats each deferred offer, so the delay grows with the number of jobs. */
   private static OfferDecision deferBehindQueue(JobTable jobs) {
-    return new OfferDecision(false, Math.max(DEFERRED.retryAfterMillis(), RETRY_MILLIS_PER_JOB * jobs.listJobs().size()));
+    return new OfferDecision(
+        false,
+        Math.max(DEFERRED.retryAfterMillis(), RETRY_MILLIS_PER_JOB * jobs.listJobs().size()));
   }
 
   private boolean canStartAssembly() {

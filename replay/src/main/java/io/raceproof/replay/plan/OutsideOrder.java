@@ -72,7 +72,9 @@ public final class OutsideOrder {
     return received.stream()
         .filter(input -> precedes(input, late))
         .flatMap(input -> listEdges(input).stream())
-        .anyMatch(edge -> (edge.certain || isResponse(edge.output)) && precedesOutput(early, edge.output));
+        .anyMatch(
+            edge ->
+                (edge.certain || isResponse(edge.output)) && precedesOutput(early, edge.output));
   }
 
   private static boolean precedesOutput(Event event, Event output) {
@@ -131,8 +133,8 @@ public final class OutsideOrder {
 
   /**
    * Clock uncertainty can leave edges in both directions, and a schedule must then break one. The
-   * direction that stays is the one in which a client may have waited for a response, or else that of the
-   * values read, or else that of the clocks.
+   * direction that stays is the one in which a client may have waited for a response, or else that
+   * of the values read, or else that of the clocks.
    */
   private void removeOpposingEdges(Event earlier, Event later) {
     if (!mayFollowOutput(earlier, later) || !mayFollowOutput(later, earlier)) {
@@ -146,17 +148,23 @@ public final class OutsideOrder {
   }
 
   private boolean mayFollowOutput(Event root, Event otherRoot) {
-    return listEdges(root).stream().anyMatch(edge -> edge.output.position().traceId() == otherRoot.position().traceId());
+    return listEdges(root).stream()
+        .anyMatch(edge -> edge.output.position().traceId() == otherRoot.position().traceId());
   }
 
   private boolean mayFollowResponse(Event root, Event otherRoot) {
-    return isResponse(otherRoot) && listEdges(root).stream().anyMatch(edge -> edge.output.equals(otherRoot));
+    return isResponse(otherRoot)
+        && listEdges(root).stream().anyMatch(edge -> edge.output.equals(otherRoot));
   }
 
   private void removeUncertainEdges(Event senderRoot, Event receiverRoot) {
-    edgesByInput.forEach((input, edges) -> edges.removeIf(edge -> !edge.certain
-        && input.traceId() == receiverRoot.position().traceId()
-        && edge.output.position().traceId() == senderRoot.position().traceId()));
+    edgesByInput.forEach(
+        (input, edges) ->
+            edges.removeIf(
+                edge ->
+                    !edge.certain
+                        && input.traceId() == receiverRoot.position().traceId()
+                        && edge.output.position().traceId() == senderRoot.position().traceId()));
   }
 
   private boolean isDeliveredBefore(Event first, Event second) {
@@ -242,7 +250,9 @@ public final class OutsideOrder {
   }
 
   private static boolean isResponse(Event event) {
-    return event.kind() == EventKind.ENTRY && event.getPath().depth() == 1 && !event.operation().response().isEmpty();
+    return event.kind() == EventKind.ENTRY
+        && event.getPath().depth() == 1
+        && !event.operation().response().isEmpty();
   }
 
   private static long getOutputMicros(Event output) {

@@ -198,7 +198,11 @@ public final class Planner {
     Event next = laterPublish.flatMap(this::findRoot).orElse(later);
     return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
         && answered.position().endMicros() <= next.position().startMicros()
- && (Events.isCertainlyBefore(answered.position().endMicros(), answered, next.position().startMicros(), next) || earlierPublish.isPresent() || laterPublish.isPresent() || !recording.followsByValues(answered, next));
+        && (Events.isCertainlyBefore(
+                answered.position().endMicros(), answered, next.position().startMicros(), next)
+            || earlierPublish.isPresent()
+            || laterPublish.isPresent()
+            || !recording.followsByValues(answered, next));
   }
 
   private Optional<Event> findRoot(Event event) {

@@ -1,12 +1,12 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.protocol.event.Access;
-import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.analysis.trace.TraceBodies;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,14 +105,21 @@ public final class Recording {
   private boolean readsFrom(Event readerRoot, Event writerRoot) {
     List<Access> reads = listAccesses(readerRoot);
     return listAccesses(writerRoot).stream()
-        .filter(write -> write.type().isWrite() && write.after().kind() != ValueSummary.Kind.UNKNOWN)
-        .anyMatch(write -> reads.stream().anyMatch(read -> read.resource().equals(write.resource()) && read.before().equals(write.after())));
+        .filter(
+            write -> write.type().isWrite() && write.after().kind() != ValueSummary.Kind.UNKNOWN)
+        .anyMatch(
+            write ->
+                reads.stream()
+                    .anyMatch(
+                        read ->
+                            read.resource().equals(write.resource())
+                                && read.before().equals(write.after())));
   }
 
   private List<Access> listAccesses(Event root) {
     return streamEvents()
         .filter(event -> event.position().traceId() == root.position().traceId())
-        .flatMap(event -> event.accesses().stream()).toList();
+        .flatMap(event -> event.accesses().stream())
+        .toList();
   }
-
 }

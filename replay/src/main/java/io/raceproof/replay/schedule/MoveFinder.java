@@ -134,15 +134,24 @@ final class MoveFinder {
     }
     moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
     if (isOrderAmbiguous(moves)) {
-      doubt = new Verdict.Inconclusive("Clock uncertainty leaves each request possibly waiting for the other", "synchronize the collectors' clocks");
+      doubt =
+          new Verdict.Inconclusive(
+              "Clock uncertainty leaves each request possibly waiting for the other",
+              "synchronize the collectors' clocks");
     }
     return moves;
   }
 
   /** Whether the run can only go on by breaking one of several orders that may have been real. */
   private static boolean isOrderAmbiguous(List<Move> moves) {
-    return moves.stream().allMatch(move -> move.readiness().compareTo(Move.Readiness.POSSIBLY_ORDERED) >= 0)
-        && moves.stream().filter(move -> move.readiness() == Move.Readiness.POSSIBLY_ORDERED).map(Move::actor).distinct().count() > 1;
+    return moves.stream()
+            .allMatch(move -> move.readiness().compareTo(Move.Readiness.POSSIBLY_ORDERED) >= 0)
+        && moves.stream()
+                .filter(move -> move.readiness() == Move.Readiness.POSSIBLY_ORDERED)
+                .map(Move::actor)
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** A request whose branches are the actors can only answer if all of them run. */

@@ -36,16 +36,20 @@ class OutsideOrderTest {
   @Test
   void keepsTheClientsOrderWhenUncertaintyAllowsEdgesInBothDirections() {
     for (long debitEndMicros : new long[] {108, 200}) {
-      TraceBuilder open = new TraceBuilder(1, 102, 106).addAccess(103, AccessType.WRITE, "stock", 9);
-      TraceBuilder debit = new TraceBuilder(2, 100, debitEndMicros)
-          .addAccess(101, AccessType.WRITE, "log", 1)
-          .addAccess(103, AccessType.READ, "stock", 9)
-          .addAccess(debitEndMicros - 2, AccessType.WRITE, "stock", 8);
+      TraceBuilder open =
+          new TraceBuilder(1, 102, 106).addAccess(103, AccessType.WRITE, "stock", 9);
+      TraceBuilder debit =
+          new TraceBuilder(2, 100, debitEndMicros)
+              .addAccess(101, AccessType.WRITE, "log", 1)
+              .addAccess(103, AccessType.READ, "stock", 9)
+              .addAccess(debitEndMicros - 2, AccessType.WRITE, "stock", 8);
       ReplayPlan plan = TraceBuilder.planPair(open, debit, Declarations.NONE);
       OutsideOrder order = new OutsideOrder(plan);
 
-      assertThat(plan.actors().roots()).filteredOn(root -> order.listEdges(root).isEmpty())
-          .extracting(root -> root.position().traceId()).containsExactly(1L);
+      assertThat(plan.actors().roots())
+          .filteredOn(root -> order.listEdges(root).isEmpty())
+          .extracting(root -> root.position().traceId())
+          .containsExactly(1L);
       assertThat(order.ordersAllConflicts(0, 1)).isNotEqualTo(order.ordersAllConflicts(1, 0));
     }
   }
