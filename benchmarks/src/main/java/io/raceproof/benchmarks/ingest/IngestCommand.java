@@ -55,8 +55,8 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(
       names = "--emitters",
       paramLabel = "N",
-      description = "Connections. Default: 80 per core, at most 500.")
-  int emitterCount = Math.min(500, 80 * Runtime.getRuntime().availableProcessors());
+      description = "Connections. Default: 40 per core, at most 500.")
+  int emitterCount = Math.min(500, 40 * Runtime.getRuntime().availableProcessors());
 
   @Option(
       names = "--emitter-rate",
@@ -71,7 +71,7 @@ public final class IngestCommand implements Callable<Integer> {
   int serverCount = 3;
 
   @Option(names = "--warm-up-seconds", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
-  int warmUpSeconds = 20;
+  int warmUpSeconds = 40;
 
   @Option(
       names = "--seconds",

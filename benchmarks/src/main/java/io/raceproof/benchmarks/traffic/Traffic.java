@@ -58,12 +58,14 @@ public final class Traffic {
   /** Returns the batches of each emitter, which together hold {@code eventsPerSecond}. */
   public static List<BatchCycle> createCycles(long seed, int emitterCount, long eventsPerSecond) {
     Traffic traffic = new Traffic(seed, emitterCount);
-    List<CallTree> flows = Stream.generate(traffic::createFlow).limit(FLOW_COUNT).toList();
+    // A smaller fleet has fewer flows, so that each service keeps its number of call sites.
+    int flowCount = Math.max(1, FLOW_COUNT * traffic.serviceCount / MAX_SERVICE_COUNT);
+    List<CallTree> flows = Stream.generate(traffic::createFlow).limit(flowCount).toList();
     while (traffic.eventCount < eventsPerSecond) {
       Hop.Checkout checkout =
           new Hop.Checkout(
               traffic.random.nextLong(),
-              traffic.random.nextInt(FLOW_COUNT),
+              traffic.random.nextInt(flows.size()),
               traffic.random.nextLong(CYCLE_MICROS));
       traffic.addHops(
           checkout, flows.get(checkout.flowIndex()), StepPath.ROOT, checkout.startMicros());
