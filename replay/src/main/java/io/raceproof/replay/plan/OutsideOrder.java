@@ -51,6 +51,14 @@ public final class OutsideOrder {
   }
 
   /**
+   * Whether two actors can only run one after the other, in an order that does not reverse their
+   * issue order.
+   */
+  public boolean rulesOutHarm() {
+    return ordersAllConflicts(0, 1) || (plan.issueOrder().isEmpty() && ordersAllConflicts(1, 0));
+  }
+
+  /**
    * Whether every access of {@code sender} must precede every conflicting access of {@code
    * receiver}.
    */

@@ -92,8 +92,7 @@ public final class Prover {
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
     OutsideOrder order = new OutsideOrder(plan);
-    return (order.ordersAllConflicts(0, 1) || order.ordersAllConflicts(1, 0))
-        && !oracle.constrainsWriteOrder(plan.eventsByActor().get(0));
+    return order.rulesOutHarm() && !oracle.constrainsWriteOrder(plan.eventsByActor().get(0));
   }
 
   private Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {

@@ -95,6 +95,19 @@ class OutsideOrderTest {
         .isFalse();
   }
 
+  @Test
+  void replaysReversalThatSlowReplyCaused() {
+    TraceBuilder older =
+        new TraceBuilder(1, 100, 105)
+            .addCall(110, 500, "/check", "ok")
+            .addAccess(510, AccessType.WRITE, "status", 2);
+    TraceBuilder newer =
+        new TraceBuilder(2, 200, 300).addAccess(210, AccessType.WRITE, "status", 3);
+    OutsideOrder order = new OutsideOrder(TraceBuilder.planPair(older, newer, Declarations.NONE));
+    assertThat(order.ordersAllConflicts(1, 0)).isTrue();
+    assertThat(order.rulesOutHarm()).isFalse();
+  }
+
   private static List<OutsideOrder.Edge> listStartEdges(ReplayPlan plan) {
     return new OutsideOrder(plan).listEdges(plan.actors().roots().get(1));
   }
