@@ -39,9 +39,62 @@ OpenTelemetry added 70 to 155 µs in the same six runs.
 Not built: predicting a site from the task's previous site and checking only a sample of stacks. It would file the rare branch
 under the common one's site, and the rare branch is where races are.
 
-## What is left
+## After the site cache
 
-The profile is now flat: batching and compression 5.9%, sites 4.2%, Redis classification and encoding about 4%, and many HTTP
-steps near 1% each. The wrong guess was that trimming those steps would show. The next step is structural: request threads
+The profile was flat: batching and compression 5.9%, sites 4.2%, Redis classification and encoding about 4%, and many HTTP
+steps near 1% each. The wrong guess was that trimming those steps would show. The next step seemed structural: request threads
 would only append references, and the emitter's thread would redact, classify and encode a whole batch in one warm loop,
 without building an `Event` for each operation.
+
+## The benchmark was measuring the compiler
+
+On the loaded machine, JIT threads took 28% and 42% of the service's samples in two profiles during the warm-up, and under 1%
+only after three minutes. Nothing checked that they had finished. The benchmark now waits for an idle compiler, runs all
+variants on the same two CPUs, and reads each thread's time from `schedstat`.
+
+The first version sent a fixed 120,000 warm-up requests to each of seven variants, one for each change below. All three runs
+exceeded their 125 s limit without a result, so the changes were timed only together.
+
+The wait is still too weak for OpenTelemetry: its compiler resumed and used 31 to 41 µs per request in the measured rounds,
+against 4 to 10 µs for ours. That favors us, so the docs also give the cost without JIT threads. GC costs under 2 µs in
+every variant, and our agent adds 0.4 to 1.6 context switches to about 17. Neither explains the overhead.
+
+## Removing cache misses
+
+With an idle compiler, the profile (52,607 samples) showed large costs in code that does almost nothing: a stream over an
+empty list, or a prefix test on a class name. Shares below are relative to the application's own samples. The later profile
+(49,228 samples) was taken with the compiler still active and a different machine load, so the shares are only indicative.
+
+| Change | Share before | Share after |
+|---|---|---|
+| Skip the JDK HTTP client's stages by class loader | 2.2% | 1.1% |
+| Encode a Redis endpoint's seed hints once | 1.7% | Under 0.3% |
+| No stream for a plain `SET` | 0.9% | Under 0.3% |
+| No stream in `TaskClock.joinBranch` | 0.8% | 1.1%: no gain shown |
+| Match JSON member names as packed words | 0.7% | Under 0.3% |
+| Presize RESP buffers | Not separable | |
+| Encode a backlog every 50 ms instead of every 250 ms | 2.9% | 3.4% |
+
+The last change is for latency, and costs the emitter's threads about 1 µs per request. Three runs on an idle machine, with
+both builds in alternating rounds (`--compare`, with 7d0bcd7 through 9b2480b reverted):
+
+| | Before | After |
+|---|---|---|
+| Added CPU, median of rounds (µs) | 120, 135, 150 | 105, 100, 115 |
+| Added CPU without JIT threads, mean (µs) | 141, 119, 120 | 131, 111, 118 |
+| p99, median of rounds (ms); bare 1.6, 1.7, 2.2 | 3.8, 4.6, 4.9 | 3.1, 3.1, 3.4 |
+
+The p99 fell in every run. The CPU gain is 15 to 35 µs by one statistic and 2 to 10 µs by the other, while single rounds
+span 40 to 205 µs, so it is not established. The profile predicted about 25 µs. A possible reason for the difference is that
+a cache miss in shared JDK code moves to that code's next caller.
+
+## What is left
+
+Half of OpenTelemetry's cost is 23 to 43 µs, and 5% of the service is 26 µs. The warm roofline is 15 µs, but in the service
+the three backtraces take 5% to 6% (25 to 30 µs) and the emitter's threads 18 µs. Those two alone reach the limit.
+
+| Not built | Most that it could save | Why not |
+|---|---|---|
+| Redact, classify and encode on the emitter's thread | About 4% | The application owns the arrays, so the copy stays. Secrets would be buffered before redaction |
+| Capture the backtrace in the advice, with six fewer agent frames | About 1% | Every hook would pass a stack through its layers |
+| Keep a hash of the call path by instrumenting application methods | About 5% | It taxes every application call. It is the only known way to drop the backtraces, and the next one to try |
