@@ -66,3 +66,10 @@ batches, and it does no analysis.
 | 2,500 connections with 100 events per batch, 4 partitions, G1 | 155,000, sustaining only 217,000 events/s | 316,000 at the full rate; p99 200 ms |
 
 The last row is no fair ratio: Kafka was saturated, and more partitions were not tried.
+
+## Two cores, and the baseline
+
+Three alternating runs each of `baseline` and this version, at 320,000 events/s with all processes on two cores, saturated both
+cores and none finished within 56 s. **There is therefore no measured gain over `baseline`.** The default load is now 40 emitters
+per core. On two cores of a busy machine that gave 135,000 events per CPU-second. It was not profiled; three JVMs compiling the same
+code is the likely cause.
