@@ -75,3 +75,27 @@ Each mechanism was removed from a copy of the build.
 
 A ninth run of the second round (seed 105) was still waiting for the cluster to catch up when its machine was released. It had reached
 its time limit, so it probably had a violation; its result was not kept.
+
+## Are the changed tests as strict?
+
+Several parts of the harness changed after failures. A separate review, which read none of the emitter, analysis, collector,
+controller or replay sources, compared each with its predecessor. Seed 208 below ran with the old heap, package, class path and
+rule for named batches.
+
+| Change | As strict? | Evidence |
+|---|---|---|
+| `acknowledged` is bounded by events sent, not forwarded | Looser by exactly the batches that the proxy acknowledged itself, which is right | The proxy forwards every other batch at once. The first version did not bound `acknowledged`, or the cluster's total, at all. The new bound still caught 8 high samples |
+| Nodes use the optimizing compiler, and a heap of 1 GiB instead of 512 MiB | No: the rules and timeouts are the same, but nodes have more resources | The compiler is the product's default. The larger heap had no stated reason; at 512 MiB every node recovered. Nothing now tests CPU-starved nodes on purpose |
+| The service left `io.raceproof`, and sleeps in its own code | No: the same rules, but it no longer sleeps in code that the agent does not rewrite, which caused the wrong `refuted` | With the old package and sleep, every timely race was reported, so the change hides no open fault |
+| The service's class path holds only its own libraries | Yes | No rule depends on it. With the whole class path, 5 of 5 bundles reran |
+| The service derives its keys from the name | Yes for each race, which still needs its own report. Merging by request words is not covered here | The key expression is wider, but findings are still matched by the whole key |
+| A named batch's delay counts from its first event, not from its creation | Slightly looser, and right: a batch encoded late is late | Both rules give the same violation counts on the histories of seeds 201 to 203, 207 and 208 |
+
+The review changed the workload twice, and no rule. An author of the product checked both changes.
+
+- `1f048df`, stricter. All of the first four `corrupt_sector` faults hit a candidate blob, because those are the newest files. The
+  fault now draws among directories, and has since hit segments and the Raft log too.
+- `17e7049`, as strict. Runs of 300 s instead of 200 s showed real races without a finding of their own. After 32 names the agent
+  takes the path's second segment for an id, and sites with more than 8 key patterns share a signature. Both are documented. The name
+  is now the first segment, whose limit of 1,024 lasts about half an hour. Seeds 204 to 206 were stopped in their first minute for this
+  change, and seed 209 after two minutes to free CPUs, all before any result.
