@@ -99,3 +99,33 @@ The review changed the workload twice, and no rule. An author of the product che
   takes the path's second segment for an id, and sites with more than 8 key patterns share a signature. Both are documented. The name
   is now the first segment, whose limit of 1,024 lasts about half an hour. Seeds 204 to 206 were stopped in their first minute for this
   change, and seed 209 after two minutes to free CPUs, all before any result.
+
+## Independent rounds
+
+Each seed ran once, on a 32-core machine with load averages of up to 300. The aim was 200 faults. Only 127 fitted: three clusters took
+17 cores and were cut to two, and a run with a missing finding waits five more minutes for it.
+
+| Commit | Seed | Seconds | Collectors | Faults | Slowest report | Violations |
+|---|---|---|---|---|---|---|
+| `3363e68` | 201 | 300 | 3 | 13 | 61 s | 11 races without a finding, 5 undecided timely probes, 5 ledger samples |
+| `3363e68` | 202 | 300 | 3 | 13 | 123 s | 24 races and 56 probes without a finding, 3 ledger samples |
+| `3363e68` | 203 | 300 | 5 | 14 | 36 s | 2 races without a finding |
+| `17e7049` | 207 | 300 | 3 | 16 | 54 s | None |
+| `17e7049`, old harness settings | 208 | 300 | 3 | 14 | 63 s | 2 late batches not named, under the old rule and the new |
+| `a7a4389` | 210 | 300 | 3 | 18 | 68 s | None |
+| `bb7755d` | 301 | 200 | 3 | 15 | 21 s | None |
+| `bb7755d` | 302 | 200 | 3 | 12 | 37 s | None |
+| `bb7755d` | 306 | 150 | 5 | 12 | 34 s | None |
+| `bb7755d`, `overload` | 303 | 90 | 3 | 1 | 4.7 s | 71% of a capacity of 17,690 events/s |
+| `bb7755d`, `destroy` | 304 | | 3 | 1 | 9.7 s | None |
+| `bb7755d`, `withhold` | 305 | | 3 | 10 | 10 s | None |
+
+| Violation | Evidence | State |
+|---|---|---|
+| 37 races without a finding | They began after the endpoints had merged. 25 were timely; the other 12 followed an outage and may share the next row's cause | A test error, as above. None in the 87 faults since |
+| 56 probes without a finding | After a power loss of all nodes, their last accesses were acknowledged 75 to 87 s late. Each has its reader's finding, but not its writers' | Open |
+| 5 timely probes stayed `incomplete` | The "missing" batches of the one examined were acknowledged 2 s before a collector got a stale disk. Another was paused 20 s later. Probably it held the only copy and the lookup was not repeated; that is unconfirmed | Open |
+| 2 late batches not named | Each reason lists five gaps but not the withheld batch. One ends with "and 2 more" | Open |
+| 8 high ledger samples, by up to 2.3% | Only the cluster's total | Fixed: totals come from the emitters' ledgers. None in the 87 faults since |
+
+The clean seeds do not show that the open faults are gone, since nothing was changed to fix them.
