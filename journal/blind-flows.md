@@ -15,7 +15,8 @@ First score: 19 of 20 bugs, no false report on 22 correct flows, but 3.0 reports
   parameter if the same code runs and passes it on.
 - **The miss.** Work after a response overwrote the client's next request. That request had to wait for a metric write that came first
   in production, and the scheduler advanced the first actor in path order, which ran the harmful write before the metric. Within an
-  actor, a command on the contested key now goes last.
+  actor, a command on the contested key now goes last. That was half of it: a later rerun reached the schedule and still missed, because
+  the oracle expected the newer request to write its value when run alone, and alone it finds no order.
 - **Load.** Every request wrote one `last_request` timestamp, which made every pair of endpoints a signature. Accesses that commute
   (additions, or writes of the same masked value) are now refuted without starting a process.
 

@@ -83,6 +83,7 @@ final class OrderViolationRule implements HarmRule {
               cell ->
                   endsAsAlone(suspect, late.getActor(), cell)
                       && (endsAsAlone(reference, early.getActor(), cell)
+                          || winsInIssueOrder(cell)
                           || early.getType() == AccessType.INCREMENT))
           .min(Comparator.comparing(cell -> Text.containsDigit(suspect.cells().getValue(cell))))
           .map(
@@ -196,6 +197,20 @@ final class OrderViolationRule implements HarmRule {
                   .filter(call -> call.step().actorIndex() == actor)
                   .map(call -> run.mask().maskText(call.describeArguments())))
           .collect(Collectors.toSet());
+    }
+
+    /** The newer request may do nothing alone, because it needs what the older one created. */
+    private boolean winsInIssueOrder(Cell cell) {
+      return early.isOverwrite()
+          && reference
+              .findLastWrite(cell)
+              .filter(
+                  write ->
+                      write.repeats(early)
+                          && reference
+                              .maskCommand(write)
+                              .equals(comparison.suspect().maskCommand(early)))
+              .isPresent();
     }
 
     private boolean endsAsAlone(MaskedRun run, int actor, Cell cell) {

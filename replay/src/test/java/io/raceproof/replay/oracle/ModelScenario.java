@@ -12,6 +12,7 @@ import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class ModelScenario {
   private final List<Invariant> invariants = new ArrayList<>();
   private final List<PatternUsage> usages = new ArrayList<>();
   private boolean ordered;
+  private List<Integer> firstSteps = List.of();
 
   private ModelScenario(String name, Harm expectedHarm) {
     this.name = name;
@@ -66,6 +68,12 @@ final class ModelScenario {
     for (String argument : arguments) {
       requests.add(new Request(uriPrefix + argument, client -> handler.apply(client, argument)));
     }
+    return this;
+  }
+
+  /** Starts every interleaving with {@code stepCount} steps of the first request. */
+  ModelScenario withFirstSteps(int stepCount) {
+    firstSteps = Collections.nCopies(stepCount, 0);
     return this;
   }
 
@@ -112,7 +120,7 @@ final class ModelScenario {
     List<Run> soloRuns = references.stream().filter(run -> run.actorOrder().size() == 1).toList();
     List<Run> serialRuns = references.stream().filter(run -> run.actorOrder().size() > 1).toList();
     List<Judgment> judgments = new ArrayList<>();
-    List<List<Integer>> prefixes = new ArrayList<>(List.of(List.of()));
+    List<List<Integer>> prefixes = new ArrayList<>(List.of(firstSteps));
     while (!prefixes.isEmpty()) {
       Run suspect = execute(actors, prefixes.remove(prefixes.size() - 1), prefixes);
       judgments.add(

@@ -27,6 +27,25 @@ final class OrderScenarios {
             .withRequest(
                 "/revoke",
                 client -> "" + client.compareAndSet("role:9f86d081884c7d65", "admin", null)),
+        createBug("confirmation overwrites the cancellation of its order", Harm.ORDER_VIOLATION)
+            .withIssueOrder()
+            .withFirstSteps(1)
+            .withRequest(
+                "/submit?order=o71",
+                client -> {
+                  client.set("order:o71", "submitted");
+                  client.set("order:o71", "confirmed");
+                  return "ok";
+                })
+            .withRequest(
+                "/cancel?order=o71",
+                client -> {
+                  if (client.get("order:o71") == null) {
+                    return "unknown";
+                  }
+                  client.set("order:o71", "cancelled");
+                  return "ok";
+                }),
         createTwin("independent writers")
             .withRequests("/status?order=o71&version=", VERSIONS, OrderScenarios::storeVersion),
         createBug("declared monotonic version", Harm.ORDER_VIOLATION)
