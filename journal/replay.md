@@ -32,8 +32,9 @@ shared key. That was wrong before it ran: a watched lock service can hold its lo
 Edges that only clock uncertainty allows can point both ways and deadlock a run. They are kept as a weaker class, dropped only when
 nothing else can move. A stale read disproves an edge, except on a key that its writer restores (a lock is absent before and after).
 
-A pair that the outside order serializes was at first dismissed without a run. Seed 42 showed the flaw: a slow stubbed reply had put an
-older write after a newer one, so the only feasible order was the harmful one. A forced order is now harmless only if it does not
+A pair that the outside order serializes was at first dismissed without a run. A miss on seed 42, which left no run to inspect, suggested
+the flaw, and a unit test reproduced it: a slow stubbed reply puts an older write after a newer one, so the only feasible order is the
+harmful one. A forced order is now harmless only if it does not
 reverse the issue order.
 
 ## Fidelity
