@@ -19,6 +19,7 @@ final class ConflictFinder {
   static final long DETACHED_DELAY_MICROS = 2_000_000;
 
   private static final int MAX_VARIANT_COUNT = 256;
+  private static final int MAX_SKIPPED_COUNT = 1024;
   private static final int PREFETCH_COUNT = 64;
   private static final int PATTERN_SLOT_COUNT = 4096;
   private static final int PARTICIPANT_CACHE_SIZE = 256;
@@ -108,10 +109,16 @@ final class ConflictFinder {
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variantCount = 0;
     long newerIndex = AccessLog.NONE;
+    int skippedCount = 0;
     for (long index = heads.getHead(listId);
         index != AccessLog.NONE;
         index = log.getLink(index, link)) {
-      boolean consecutive = includeSequential && newerIndex == AccessLog.NONE;
+      if (skippedCount < MAX_SKIPPED_COUNT && isSequentialSuccessor(index, current.access())) {
+        skippedCount++;
+        newerIndex = index;
+        continue;
+      }
+      boolean consecutive = includeSequential && variantCount == 0;
       if (log.endsBefore(
           index, consecutive ? Math.min(fromMicros, horizonStartMicros) : fromMicros)) {
         return;
@@ -131,6 +138,12 @@ final class ConflictFinder {
         }
       }
     }
+  }
+
+  /** Such an entry follows a late access, and must not displace the partners behind it. */
+  private boolean isSequentialSuccessor(long index, AccessRecord access) {
+    return !log.endsBefore(index, access.position().endMicros() + 1)
+        && findRelation(access, log.getAccess(index)) == Conflict.Relation.SEQUENTIAL;
   }
 
   /** An access from before the trace's start is a partner only if it is detached. */
@@ -173,9 +186,11 @@ final class ConflictFinder {
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
     variantCount = 0;
+    int skippedCount = 0;
     while (olderIndex != AccessLog.NONE
         && !log.endsBefore(olderIndex, current.getPosition().endMicros() + 1)) {
-      if (decideRetention(olderIndex, current.getPosition()) == Retention.REMOVE) {
+      if (++skippedCount > MAX_SKIPPED_COUNT
+          && decideRetention(olderIndex, current.getPosition()) == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(olderIndex, link));
       } else {
         newerIndex = olderIndex;

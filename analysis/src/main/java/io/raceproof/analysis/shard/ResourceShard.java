@@ -25,7 +25,9 @@ public final class ResourceShard {
   private static final long MAX_CAPACITY = 1L << 30;
 
   private final long horizonMicros;
+  private final long retentionMicros;
   private final long capacity;
+  private final WitnessListener listener;
   private final ReorderBuffer pending = new ReorderBuffer();
   private final AccessLog log = new AccessLog();
   private final ListHeads heads = new ListHeads(log);
@@ -39,24 +41,12 @@ public final class ResourceShard {
   private long watermarkMicros;
   private long evictedThroughMicros;
 
-  /**
-   * Creates an empty shard.
-   *
-   * @param horizonMicros how long an access remains a partner for later ones
-   * @param memoryBytes the heap budget, past which the oldest accesses are evicted before the
-   *     horizon
-   */
-  public ResourceShard(long horizonMicros, long memoryBytes, WitnessListener listener) {
-    if (horizonMicros <= 0 || memoryBytes <= 0) {
-      throw new IllegalArgumentException(
-          "horizonMicros "
-              + horizonMicros
-              + " and memoryBytes "
-              + memoryBytes
-              + " must be positive");
-    }
-    this.horizonMicros = horizonMicros;
-    capacity = Math.min(MAX_CAPACITY, Math.max(MIN_CAPACITY, memoryBytes / BYTES_PER_ACCESS));
+  public ResourceShard(ShardLimits limits, WitnessListener listener) {
+    this.listener = listener;
+    horizonMicros = limits.horizonMicros();
+    retentionMicros = limits.retentionMicros();
+    capacity =
+        Math.min(MAX_CAPACITY, Math.max(MIN_CAPACITY, limits.memoryBytes() / BYTES_PER_ACCESS));
     publisher = new WitnessPublisher(log, profiles, horizonMicros, listener);
     selector = new WitnessSelector(profiles, publisher);
     boundaries =
@@ -93,7 +83,7 @@ public final class ResourceShard {
     publisher.advanceTo(pairedMicros);
     hotKeys.advanceTo(watermarkMicros);
     while (log.getSize() >= AccessLog.CHUNK_ENTRY_COUNT
-        && log.getFirstChunkEndMicros() < pairedMicros - horizonMicros) {
+        && log.getFirstChunkEndMicros() < pairedMicros - retentionMicros) {
       removeFirstChunk();
     }
   }
@@ -213,7 +203,9 @@ public final class ResourceShard {
       anomaly = Anomaly.REVERSED_WRITES;
     }
     if (anomaly != Anomaly.NONE || conflict.relation() != Conflict.Relation.SEQUENTIAL) {
-      selector.addConflict(conflict, anomaly, ValueKind.of(conflict), 1);
+      boolean counted =
+          listener.countsConflict(conflict.later().access().keyHash(), conflict.getEndMicros());
+      selector.addConflict(conflict, anomaly, ValueKind.of(conflict), counted ? 1 : 0);
       boundaries.addConflict(conflict, anomaly);
     }
   }

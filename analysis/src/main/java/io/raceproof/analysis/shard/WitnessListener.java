@@ -13,4 +13,12 @@ public interface WitnessListener {
    *     that another class has counted
    */
   void onWitness(Witness witness, long occurrenceCount);
+
+  /**
+   * Whether this shard counts a conflict on {@code keyHash} that ended at {@code endMicros}. One
+   * that another owner of the key counts may still become a witness here.
+   */
+  default boolean countsConflict(long keyHash, long endMicros) {
+    return true;
+  }
 }

@@ -16,6 +16,7 @@ import java.util.Random;
 final class AccessHistory {
   static final long START_MICROS = 1_800_000_000_000_000L;
   static final long HORIZON_MICROS = 60_000_000;
+  static final long RETENTION_MICROS = 105_000_000;
   static final long READ_SITE = 1;
   static final long WRITE_SITE = 2;
 
@@ -28,8 +29,7 @@ final class AccessHistory {
   AccessHistory(long memoryBytes) {
     shard =
         new ResourceShard(
-            HORIZON_MICROS,
-            memoryBytes,
+            new ShardLimits(HORIZON_MICROS, RETENTION_MICROS, memoryBytes),
             (witness, count) -> {
               witnesses.add(witness);
               occurrenceCount += count;

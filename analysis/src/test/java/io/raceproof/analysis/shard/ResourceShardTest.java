@@ -307,6 +307,34 @@ class ResourceShardTest {
     assertThat(small.shard.getEvictedThroughMicros() != 0).isEqualTo(expectedEviction);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000", "100000"})
+  void lateWriteMeetsItsPartnerBehindNewerAccesses(long delayMillis) {
+    Request timely = history.startRequest(KEY, 0);
+    Request late = history.startRequest(KEY, 0);
+    timely.addRead(1, 1000);
+    timely.addWrite(10, 999);
+    for (long millis = 1000; millis < delayMillis; millis += 1000) {
+      Request next = history.startRequest(KEY, millis);
+      next.addRead(millis + 1, 1000 - millis / 1000);
+      next.addWrite(millis + 2, 999 - millis / 1000);
+    }
+    for (long millis = 0; millis < delayMillis; millis += 10) {
+      history.startRequest(KEY + 1 + millis, millis).addRead(millis, 1);
+    }
+    assertThat(history.runShard(delayMillis)).isEmpty();
+
+    late.addRead(2, 1000);
+    late.addWrite(20, 999);
+
+    assertThat(history.runShard())
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.OVERWRITTEN_READ
+                    && witness.first().traceId() == timely.traceId
+                    && witness.second().traceId() == late.traceId);
+  }
+
   private void addReadsOfTwoValues() {
     Request first = history.startRequest(KEY, 0);
     Request second = history.startRequest(KEY, 0);

@@ -2,6 +2,7 @@ package io.raceproof.benchmarks.hotkey;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.analysis.shard.ResourceShard;
+import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.benchmarks.BenchOptions;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.witness.Anomaly;
@@ -59,7 +60,9 @@ public final class HotKeyCommand implements Callable<Integer> {
         new StockWorkload(options.getSeed(), distribution, endpointCount, durationMicros);
     List<Witness> witnesses = new ArrayList<>();
     ResourceShard shard =
-        new ResourceShard(HORIZON_MICROS, 1L << 30, (witness, count) -> witnesses.add(witness));
+        new ResourceShard(
+            new ShardLimits(HORIZON_MICROS, HORIZON_MICROS, 1L << 30),
+            (witness, count) -> witnesses.add(witness));
     OperatingSystemMXBean system =
         (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long excludedNanos = 0;

@@ -39,6 +39,7 @@ public final class CandidatePipeline {
   private final Platform platform;
   private final CollectorSettings settings;
   private final Supplier<WindowView> views;
+  private final Predicate<Witness> hasLateAccess;
   private final Worker worker;
   private final CandidateAssembler assembler;
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
@@ -48,7 +49,9 @@ public final class CandidatePipeline {
       Platform platform,
       CollectorSettings settings,
       LookupClient lookups,
-      Supplier<WindowView> views) {
+      Supplier<WindowView> views,
+      Predicate<Witness> hasLateAccess) {
+    this.hasLateAccess = hasLateAccess;
     this.platform = platform;
     this.settings = settings;
     this.views = views;
@@ -115,7 +118,9 @@ public final class CandidatePipeline {
                                 patternId == Signature.ANY_PATTERN
                                     || defect.scope() != WindowDefect.Scope.PATTERNS
                                     || defect.ids().contains(patternId)));
-            queue.removeRetentionArtifacts(patternView, edgeMicros);
+            queue.removeRetentionArtifacts(
+                patternView,
+                witness -> witness.endMicros() < edgeMicros && !hasLateAccess.test(witness));
             Optional.ofNullable(queue.findOffer(patternView, now)).ifPresent(dueOffers::add);
           }
         });

@@ -10,6 +10,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,10 +115,10 @@ final class WitnessQueue {
    * Removes the witnesses that a replay found at the oldest edge of the logs, where retention has
    * left holes.
    */
-  void removeRetentionArtifacts(WindowView view, long beforeMicros) {
+  void removeRetentionArtifacts(WindowView view, Predicate<Witness> isAtEdge) {
     witnesses.removeIf(
         witness ->
-            witness.endMicros() < beforeMicros
+            isAtEdge.test(witness)
                 && TraceCompleteness.judgeWitness(witness, view).missingEvidence().stream()
                     .map(MissingEvidence::cause)
                     .filter(cause -> cause != MissingEvidence.Cause.EVICTED)

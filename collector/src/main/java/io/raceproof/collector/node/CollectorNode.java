@@ -17,8 +17,10 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
+import io.raceproof.collector.shuffle.LateAccesses;
 import io.raceproof.collector.shuffle.ShardHost;
 import io.raceproof.collector.shuffle.Shuffler;
+import io.raceproof.collector.shuffle.WatermarkBound;
 import io.raceproof.collector.window.EmitterOwner;
 import io.raceproof.collector.window.WindowCounter;
 import io.raceproof.collector.window.WindowMonitor;
@@ -27,6 +29,7 @@ import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -49,6 +52,8 @@ public final class CollectorNode {
   private final Admission admission;
   private final Ingestor ingestor;
   private final ShardHost shards;
+  private final LateAccesses lateAccesses;
+  private final WatermarkBound formerWatermark = new WatermarkBound();
   private final EmitterOwner owner;
   private final WindowMonitor windows;
   private final WindowCounter windowCounter;
@@ -84,8 +89,11 @@ public final class CollectorNode {
     windows = new WindowMonitor(peers);
     windowCounter = new WindowCounter(peers, scheduler.getWallMicros());
     lookupClient = new LookupClient(peers, scheduler);
-    candidates = new CandidatePipeline(platform, settings, lookupClient, windows::getView);
-    shards = new ShardHost(peers, settings, candidates::addWitness);
+    lateAccesses = new LateAccesses(settings);
+    candidates =
+        new CandidatePipeline(
+            platform, settings, lookupClient, windows::getView, lateAccesses::overlapsWitness);
+    shards = new ShardHost(peers, settings, lateAccesses, candidates::addWitness);
     lookupServer =
         new LookupServer(log, peers, platform.createWorker("lookup"), shards::listPatternUsages);
     controller = new ControllerLink(platform, peers, owner, this::installMap, this::getStatus);
@@ -148,6 +156,7 @@ public final class CollectorNode {
       return;
     }
     peers.setMap(map);
+    formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
     owner.startEpoch();
     windows.startEpoch();
     shards.startEpoch();
@@ -174,14 +183,17 @@ public final class CollectorNode {
             windowCounter.getOldestOpenMicros()),
         awaitedMicros != Long.MAX_VALUE);
     if (peers.isSelfMember()) {
+      long sealedMicros = owner.getSealedMicros();
+      formerWatermark.recordSeal(sealedMicros);
       peers.broadcastMessage(
           new PeerMessage.Progress(
               peers.getEpoch(),
               shuffler.getProcessedMicros(),
-              owner.getSealedMicros(),
+              sealedMicros,
               Math.min(
                   peers.getMinimum(PeerMessage.Progress::sealedMicros),
                   candidates.getEarliestPinnedMicros()),
+              formerWatermark.getBoundMicros(),
               replicator.isRepairing(),
               admission.getLoad(ingestor.getConnectionCount()),
               new PeerMessage.ClockReading(
@@ -217,7 +229,9 @@ public final class CollectorNode {
             admission.isSampling(),
             refusal == null ? "" : refusal.getDescription());
     long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
-    List<WindowDefect> defects = addEviction(owner.getView(recentMicros)).coverage().defects();
+    List<WindowDefect> defects =
+        new ArrayList<>(addEviction(owner.getView(recentMicros)).coverage().defects());
+    defects.addAll(lateAccesses.listDefects());
     boolean drained =
         peers.isSelfDraining()
             && storage.isEmpty()

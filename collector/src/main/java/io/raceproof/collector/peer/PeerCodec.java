@@ -156,6 +156,7 @@ public final class PeerCodec {
     writer.writeLong(progress.processedMicros());
     writer.writeLong(progress.sealedMicros());
     writer.writeLong(progress.neededMicros());
+    writer.writeLong(progress.formerWatermarkMicros());
     writer.writeBoolean(progress.repairing());
     PeerMessage.Load load = progress.load();
     writer.writeVarLong(load.connectionCount());
@@ -169,6 +170,7 @@ public final class PeerCodec {
   private static PeerMessage.Progress readProgress(ByteReader reader) {
     return new PeerMessage.Progress(
         reader.readVarLong(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

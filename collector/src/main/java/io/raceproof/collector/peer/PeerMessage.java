@@ -47,6 +47,7 @@ public sealed interface PeerMessage {
    *     it owns and that was received before this time
    * @param sealedMicros the aggregated seal of the sender's emitters, without the silent ones
    * @param neededMicros the earliest time that the sender's shards or candidates have not passed
+   * @param formerWatermarkMicros an upper bound on all watermarks of earlier epochs
    * @param repairing whether the sender owns a batch that has lost its second copy
    */
   record Progress(
@@ -54,6 +55,7 @@ public sealed interface PeerMessage {
       long processedMicros,
       long sealedMicros,
       long neededMicros,
+      long formerWatermarkMicros,
       boolean repairing,
       Load load,
       ClockReading clock)

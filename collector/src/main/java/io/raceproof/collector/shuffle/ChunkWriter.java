@@ -19,7 +19,8 @@ import org.agrona.collections.LongHashSet;
  * accesses for it. Confined to the collector's thread.
  *
  * <pre>
- * chunk = emitter id (int64), sequence, shuffled epoch, access count (varints), accesses
+ * chunk = emitter id (int64), sequence, shuffled epoch, receive time, access count (varints),
+ *         accesses
  * </pre>
  */
 final class ChunkWriter {
@@ -46,7 +47,7 @@ final class ChunkWriter {
    * Adds the accesses whose partitions have moved after {@code shuffledEpoch}, and returns the
    * patterns of all accesses. A malformed batch throws and adds nothing.
    */
-  Set<Long> addBatch(Batch batch, long shuffledEpoch) {
+  Set<Long> addBatch(Batch batch, long shuffledEpoch, long receivedMicros) {
     Arrays.fill(accessCounts, 0);
     Arrays.stream(accesses).forEach(ByteWriter::clear);
     LongHashSet patternIds = new LongHashSet();
@@ -65,6 +66,7 @@ final class ChunkWriter {
         chunk.writeLong(batch.header().id().emitterId());
         chunk.writeVarLong(batch.header().id().sequence());
         chunk.writeVarLong(shuffledEpoch);
+        chunk.writeVarLong(receivedMicros);
         chunk.writeVarLong(accessCounts[index]);
         chunk.writeRaw(accesses[index].array(), 0, accesses[index].length());
       }

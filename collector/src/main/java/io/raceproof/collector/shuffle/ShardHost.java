@@ -1,10 +1,13 @@
 package io.raceproof.collector.shuffle;
 
 import io.raceproof.analysis.shard.ResourceShard;
+import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.analysis.shard.WitnessListener;
 import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.WindowDefect;
@@ -12,6 +15,7 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.PatternUsage;
+import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,27 +34,53 @@ import org.jspecify.annotations.Nullable;
 public final class ShardHost {
   private static final int HOT_KEY_COUNT = 10;
 
-  private static final class Shard {
+  private final class Shard implements WitnessListener {
     final long epoch;
     final ResourceShard resources;
     final BatchIdSet batchIds = new BatchIdSet();
 
+    /** Former owners may have counted the conflicts through this time. Unknown at first. */
+    long countedThroughMicros = Long.MAX_VALUE;
+
     long idsExpiredMicros;
     boolean acceptsChunk;
 
-    Shard(long epoch, ResourceShard resources) {
+    Shard(long epoch, long memoryBytes) {
       this.epoch = epoch;
-      this.resources = resources;
+      resources =
+          new ResourceShard(
+              new ShardLimits(
+                  TimeUnit.MICROSECONDS.convert(settings.horizon()),
+                  settings.getRetentionMicros(),
+                  memoryBytes),
+              this);
+    }
+
+    @Override
+    public void onWitness(Witness witness, long occurrenceCount) {
+      listener.onWitness(witness, occurrenceCount);
+    }
+
+    @Override
+    public boolean countsConflict(long keyHash, long endMicros) {
+      return endMicros > countedThroughMicros
+          && shardsByPartition[ClusterMap.getPartition(keyHash)] == this;
     }
   }
 
   private final Peers peers;
   private final CollectorSettings settings;
+  private final LateAccesses lateAccesses;
   private final WitnessListener listener;
   private final Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
   private List<Shard> shards = List.of();
 
-  public ShardHost(Peers peers, CollectorSettings settings, WitnessListener listener) {
+  public ShardHost(
+      Peers peers,
+      CollectorSettings settings,
+      LateAccesses lateAccesses,
+      WitnessListener listener) {
+    this.lateAccesses = lateAccesses;
     this.peers = peers;
     this.settings = settings;
     this.listener = listener;
@@ -74,14 +104,7 @@ public final class ShardHost {
                   shards.stream()
                       .filter(existing -> existing.epoch == epoch)
                       .findFirst()
-                      .orElseGet(
-                          () ->
-                              new Shard(
-                                  epoch,
-                                  new ResourceShard(
-                                      TimeUnit.MICROSECONDS.convert(settings.horizon()),
-                                      memoryBytes,
-                                      listener)));
+                      .orElseGet(() -> new Shard(epoch, memoryBytes));
 
               partitions.forEach(partition -> shardsByPartition[partition] = shard);
               next.add(shard);
@@ -92,18 +115,19 @@ public final class ShardHost {
   /** Adds the chunks that a {@link ChunkWriter} of the current epoch wrote for this collector. */
   public void addChunks(Bytes chunks) {
     for (ByteReader reader = new ByteReader(chunks); reader.remaining() > 0; ) {
-      long emitterId = reader.readLong();
-      long sequence = reader.readVarLong();
+      BatchId id = new BatchId(reader.readLong(), reader.readVarLong());
       long shuffledEpoch = reader.readVarLong();
+      long receivedMicros = reader.readVarLong();
       for (Shard shard : shards) {
         shard.acceptsChunk =
-            shard.epoch > shuffledEpoch && shard.batchIds.addId(emitterId, sequence);
+            shard.epoch > shuffledEpoch && shard.batchIds.addId(id.emitterId(), id.sequence());
       }
       for (int count = reader.readCount(); count > 0; count--) {
         AccessRecord access = AccessRecord.readFrom(reader);
         Shard shard = shardsByPartition[ClusterMap.getPartition(access.keyHash())];
         if (shard.acceptsChunk) {
           shard.resources.addAccess(access);
+          lateAccesses.observeAccess(id, receivedMicros, access.position().endMicros());
         }
       }
     }
@@ -111,7 +135,13 @@ public final class ShardHost {
 
   /** Analyzes the accesses before {@code sealedMicros}. */
   public void advanceWatermark(long sealedMicros) {
+    lateAccesses.advanceTo(sealedMicros);
     for (Shard shard : shards) {
+      if (sealedMicros > 0 && shard.countedThroughMicros == Long.MAX_VALUE) {
+        shard.countedThroughMicros =
+            peers.getMinimum(PeerMessage.Progress::formerWatermarkMicros)
+                - ResourceShard.LOOKAHEAD_MICROS;
+      }
       shard.resources.advanceTo(sealedMicros);
       if (sealedMicros > shard.idsExpiredMicros + 4 * settings.getRetentionMicros()) {
         shard.idsExpiredMicros = sealedMicros;

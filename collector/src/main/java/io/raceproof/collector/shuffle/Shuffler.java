@@ -177,7 +177,8 @@ public final class Shuffler {
       return;
     }
     try {
-      Set<Long> patternIds = writer.addBatch(batch, item.entry.getShuffledEpoch());
+      Set<Long> patternIds =
+          writer.addBatch(batch, item.entry.getShuffledEpoch(), item.entry.getReceivedMicros());
       round.receipts.add(
           new BatchReceipt(batch.header(), item.entry.getReceivedMicros(), patternIds));
     } catch (FormatException e) {

@@ -44,6 +44,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   private final Set<String> drainingIds = new HashSet<>();
   private ClusterMap map = ClusterMap.EMPTY;
   private long rosterVersion;
+  private long occurrenceCount;
   private boolean accepting = true;
 
   public InMemoryController(LongSupplier clockMicros, Consumer<Candidate> onCandidate) {
@@ -91,7 +92,12 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
 
   @Override
   public synchronized List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
+    occurrenceCount += offers.stream().mapToLong(WitnessOffer::occurrenceCount).sum();
     return Collections.nCopies(offers.size(), new OfferDecision(accepting, 0));
+  }
+
+  synchronized long getOccurrenceCount() {
+    return occurrenceCount;
   }
 
   synchronized void setAccepting(boolean value) {

@@ -34,6 +34,9 @@ final class SimulatedEmitter implements Transport {
   /** The sequence number of the batch that the network discards, or -1. */
   long withheldSequence = -1;
 
+  /** Whether the network discards every batch. */
+  boolean withholdsAll;
+
   long nextSequence;
   private final SimulatedCluster cluster;
   private @Nullable Connection connection;
@@ -99,7 +102,7 @@ final class SimulatedEmitter implements Transport {
       History.SentBatch sent =
           cluster.history.batches.computeIfAbsent(id, unused -> new History.SentBatch(batch));
       nextSequence = Math.max(nextSequence, id.sequence() + 1);
-      if (id.sequence() == withheldSequence) {
+      if (withholdsAll || id.sequence() == withheldSequence) {
         return;
       }
       current.sendUpstream(

@@ -1,0 +1,98 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Conflicts that a shard receives late or for the second time. The retention is 45 s. */
+class LateAndReplayedConflictTest {
+  private final Simulation simulation = new Simulation(1, Mutation.NONE);
+  private final SimulatedCluster cluster = simulation.cluster;
+  private final SimulatedEmitter lateEmitter = cluster.emitters.get(0);
+  private final SimulatedEmitter timelyEmitter = cluster.emitters.get(1);
+
+  @ParameterizedTest
+  @CsvSource({"25, false", "40, false", "25, true", "40, true"})
+  void conflictWithinTheRetentionGetsAnIncompleteCandidate(
+      int delaySeconds, boolean predecessorLost) {
+    runDelayedRace(delaySeconds, predecessorLost);
+    assertThat(cluster.history.candidates)
+        .filteredOn(candidate -> candidate.witness().anomaly() == Anomaly.OVERWRITTEN_READ)
+        .isNotEmpty()
+        .allSatisfy(
+            candidate -> {
+              assertThat(candidate.traces()).hasSizeGreaterThanOrEqualTo(2);
+              assertThat(candidate.missingEvidence())
+                  .anyMatch(evidence -> evidence.emitterId() == lateEmitter.origin.emitterId());
+            });
+  }
+
+  @Test
+  void statusNamesBatchesThatArriveAfterTheRetention() {
+    runDelayedRace(60, false);
+    assertThat(cluster.collectors)
+        .flatMap(collector -> cluster.controller.findStatus(collector.host).orElseThrow().defects())
+        .anyMatch(
+            defect ->
+                defect.evidence().cause() == MissingEvidence.Cause.EVICTED
+                    && defect.evidence().emitterId() == lateEmitter.origin.emitterId());
+  }
+
+  /** Nobody can bound the watermark after a restart of all collectors, so its outage is omitted. */
+  @ParameterizedTest
+  @CsvSource({
+    "POWER_LOSS, true",
+    "EMPTY_DISK, true",
+    "COLLECTOR_PAUSE, true",
+    "COLLECTOR_ADDITION, true",
+    "COLLECTOR_DRAIN, true",
+    "CLUSTER_POWER_LOSS, false"
+  })
+  void replayOfTheLogCountsEachOccurrenceOnce(FaultInjector.Fault fault, boolean racesInOutage) {
+    runRaces();
+    Runnable endFault = new FaultInjector(cluster).startFault(fault);
+    if (racesInOutage) {
+      runRaces();
+    }
+    endFault.run();
+    cluster.queue.runFor(5 * SECOND);
+    runRaces();
+    cluster.queue.runFor(20 * SECOND);
+    assertThat(cluster.controller.getOccurrenceCount()).isEqualTo(simulation.workload.races.size());
+  }
+
+  private void runRaces() {
+    for (int count = 0; count < 20; count++) {
+      simulation.workload.startRace();
+    }
+    cluster.queue.runFor(6 * SECOND);
+  }
+
+  /** Runs a race of which one request reaches the collectors {@code delaySeconds} late. */
+  private void runDelayedRace(int delaySeconds, boolean predecessorLost) {
+    if (predecessorLost) {
+      lateEmitter.withheldSequence = lateEmitter.nextSequence;
+      while (lateEmitter.nextSequence == lateEmitter.withheldSequence) {
+        cluster.queue.runFor(SECOND / 100);
+      }
+    }
+    lateEmitter.withholdsAll = true;
+    simulation.workload.startRace(List.of(lateEmitter), List.of(timelyEmitter));
+    // Unrelated accesses make the shards evict old ones.
+    for (int tick = 0; tick < delaySeconds * 10; tick++) {
+      for (int count = 0; count < 100; count++) {
+        simulation.workload.emitRead(timelyEmitter, Bytes.EMPTY);
+      }
+      cluster.queue.runFor(SECOND / 10);
+    }
+    lateEmitter.withholdsAll = false;
+    cluster.queue.runFor(20 * SECOND);
+  }
+}
