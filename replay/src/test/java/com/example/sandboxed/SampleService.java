@@ -82,6 +82,7 @@ public final class SampleService {
       case "/echo" -> "echo " + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       case "/count" -> Integer.toString(requestCount.incrementAndGet());
       case "/startup" -> startupReply;
+      case "/unsupported-library" -> UnsupportedLibrary.loadClient();
       case "/authorized" ->
           Boolean.toString(
               "Bearer sandbox".equals(exchange.getRequestHeaders().getFirst("Authorization")));

@@ -1,6 +1,7 @@
 package io.raceproof.agent.callsite;
 
 import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.weave.MethodRewriter;
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.agent.weave.Weaver;
 import io.raceproof.protocol.codec.Hashing;
@@ -8,10 +9,6 @@ import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.MethodVisitor;
-import org.objectweb.asm.Opcodes;
 
 /**
  * Rewrites calls in application classes, where advice on the callee would be bypassed by a JIT
@@ -69,7 +66,7 @@ public final class CallSiteTransformer implements ClassFileTransformer {
       Weaver.checkAgentVisible(loader);
       return rewriteClass(reader, className);
     } catch (ClassNotFoundException | RuntimeException failure) {
-      unwatched.countUnwatched("time-and-random", "cannot rewrite " + className);
+      unwatched.reportHookFailure("time-and-random", "cannot rewrite " + className);
       return null;
     }
   }
@@ -88,26 +85,14 @@ public final class CallSiteTransformer implements ClassFileTransformer {
   }
 
   private byte[] rewriteClass(ClassReader reader, String className) {
-    ClassWriter writer = new ClassWriter(reader, 0);
-    reader.accept(
-        new ClassVisitor(Opcodes.ASM9, writer) {
-          @Override
-          public MethodVisitor visitMethod(
-              int access,
-              String name,
-              String descriptor,
-              @Nullable String signature,
-              String @Nullable [] exceptions) {
-            // The number in lambda$handle$3 changes when another lambda is added.
-            String stableName =
-                name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
-            return new CallRewriter(
-                super.visitMethod(access, name, descriptor, signature, exceptions),
-                replacements,
-                (int) Hashing.hashText(className + "." + stableName));
-          }
-        },
-        0);
-    return writer.toByteArray();
+    return MethodRewriter.rewriteClass(
+        reader,
+        (access, name, descriptor, output) -> {
+          // The number in lambda$handle$3 changes when another lambda is added.
+          String stableName =
+              name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
+          return new CallRewriter(
+              output, replacements, (int) Hashing.hashText(className + "." + stableName));
+        });
   }
 }

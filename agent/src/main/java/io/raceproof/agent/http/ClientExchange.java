@@ -153,7 +153,7 @@ public final class ClientExchange implements Joinable {
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()
-          .countUnwatched("http", "call failed: " + failure.getClass().getName());
+          .reportHookFailure("http", "call failed: " + failure.getClass().getName());
     }
   }
 

@@ -128,7 +128,7 @@ public final class ServerExchange {
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()
-          .countUnwatched("http", "entry failed: " + failure.getClass().getName());
+          .reportHookFailure("http", "entry failed: " + failure.getClass().getName());
     }
   }
 }

@@ -61,7 +61,7 @@ public final class ReplayBackend implements Backend {
             environment.processKey(),
             origin.buildDigest(),
             System.getProperty("java.class.path", "")));
-    TimedWaitRewriter.install(instrumentation);
+    TimedWaitRewriter.install(instrumentation, this);
   }
 
   static ReplayBackend getInstalled() {
@@ -103,6 +103,11 @@ public final class ReplayBackend implements Backend {
   @Override
   public void countUnwatched(String library, String description) {
     // Production's agents report the gaps in coverage.
+  }
+
+  @Override
+  public void reportHookFailure(String library, String description) {
+    host.sendMessage(new AgentMessage.HookFailed(library, description));
   }
 
   @Override

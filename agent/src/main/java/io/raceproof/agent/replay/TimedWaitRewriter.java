@@ -1,5 +1,7 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.weave.MethodRewriter;
+import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.agent.weave.Weaver;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -10,19 +12,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
  * Redirects the JDK's synchronizers, and other classes' sleeps and timed monitor waits, to {@link
- * TimedWaits}. Stateless.
+ * TimedWaits}. Thread-safe.
  */
 final class TimedWaitRewriter implements ClassFileTransformer {
   private static final String PACKAGE = "java/util/concurrent/";
   private static final String REPLACEMENT_OWNER = Type.getInternalName(TimedWaits.class);
+
+  private static final MethodRewriter SYNCHRONIZER_REWRITER =
+      (access, name, descriptor, output) -> new CallRedirector(output, true);
+  private static final MethodRewriter SLEEP_REWRITER =
+      (access, name, descriptor, output) -> new CallRedirector(output, false);
 
   /** Prefixes of class names. Every other timed wait in the package delegates to one of these. */
   private static final String[] SYNCHRONIZERS = {
@@ -40,12 +45,16 @@ final class TimedWaitRewriter implements ClassFileTransformer {
     "locks/StampedLock"
   };
 
-  private TimedWaitRewriter() {}
+  private final UnwatchedCounter unwatched;
 
-  static void install(Instrumentation instrumentation) {
+  private TimedWaitRewriter(UnwatchedCounter unwatched) {
+    this.unwatched = unwatched;
+  }
+
+  static void install(Instrumentation instrumentation, UnwatchedCounter unwatched) {
     // Initializes the replacements while no synchronizer calls them.
     TimedWaits.nanoTime();
-    instrumentation.addTransformer(new TimedWaitRewriter(), true);
+    instrumentation.addTransformer(new TimedWaitRewriter(unwatched), true);
     List<Class<?>> loaded = new ArrayList<>();
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {
       if (isSynchronizer(Type.getInternalName(type)) && instrumentation.isModifiableClass(type)) {
@@ -70,10 +79,13 @@ final class TimedWaitRewriter implements ClassFileTransformer {
         || !(loader == null ? isSynchronizer(name) : maySleepOrWait(loader, classFile))) {
       return null;
     }
-    ClassReader reader = new ClassReader(classFile);
-    ClassWriter writer = new ClassWriter(reader, 0);
-    reader.accept(new CallRedirector(writer, loader == null), 0);
-    return writer.toByteArray();
+    try {
+      return MethodRewriter.rewriteClass(
+          new ClassReader(classFile), loader == null ? SYNCHRONIZER_REWRITER : SLEEP_REWRITER);
+    } catch (RuntimeException failure) {
+      unwatched.reportHookFailure("timed-waits", "cannot rewrite " + name);
+      return null;
+    }
   }
 
   private static boolean maySleepOrWait(ClassLoader loader, byte[] classFile) {
@@ -101,41 +113,29 @@ final class TimedWaitRewriter implements ClassFileTransformer {
     return false;
   }
 
-  private static final class CallRedirector extends ClassVisitor {
+  private static final class CallRedirector extends MethodVisitor {
     private final boolean inSynchronizer;
 
-    CallRedirector(ClassVisitor output, boolean inSynchronizer) {
+    CallRedirector(MethodVisitor output, boolean inSynchronizer) {
       super(Opcodes.ASM9, output);
       this.inSynchronizer = inSynchronizer;
     }
 
     @Override
-    public MethodVisitor visitMethod(
-        int access,
-        String name,
-        String descriptor,
-        @Nullable String signature,
-        String @Nullable [] exceptions) {
-      return new MethodVisitor(
-          api, super.visitMethod(access, name, descriptor, signature, exceptions)) {
-        @Override
-        public void visitMethodInsn(
-            int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
-          if ((inSynchronizer && isClockOrPark(owner, callee))
-              || (owner.equals("java/lang/Thread")
-                  && callee.equals("sleep")
-                  && calleeDescriptor.startsWith("(J"))) {
-            super.visitMethodInsn(opcode, REPLACEMENT_OWNER, callee, calleeDescriptor, false);
-          } else if (calleeDescriptor.equals("(J)V") && isMonitorWait(owner, callee)) {
-            String withReceiver =
-                Type.getMethodDescriptor(Type.VOID_TYPE, Type.getObjectType(owner), Type.LONG_TYPE);
-            super.visitMethodInsn(
-                Opcodes.INVOKESTATIC, REPLACEMENT_OWNER, callee, withReceiver, false);
-          } else {
-            super.visitMethodInsn(opcode, owner, callee, calleeDescriptor, isInterface);
-          }
-        }
-      };
+    public void visitMethodInsn(
+        int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
+      if ((inSynchronizer && isClockOrPark(owner, callee))
+          || (owner.equals("java/lang/Thread")
+              && callee.equals("sleep")
+              && calleeDescriptor.startsWith("(J"))) {
+        super.visitMethodInsn(opcode, REPLACEMENT_OWNER, callee, calleeDescriptor, false);
+      } else if (calleeDescriptor.equals("(J)V") && isMonitorWait(owner, callee)) {
+        String withReceiver =
+            Type.getMethodDescriptor(Type.VOID_TYPE, Type.getObjectType(owner), Type.LONG_TYPE);
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, REPLACEMENT_OWNER, callee, withReceiver, false);
+      } else {
+        super.visitMethodInsn(opcode, owner, callee, calleeDescriptor, isInterface);
+      }
     }
 
     private static boolean isClockOrPark(String owner, String method) {

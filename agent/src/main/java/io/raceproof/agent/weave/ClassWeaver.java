@@ -44,7 +44,8 @@ final class ClassWeaver extends ClassVisitor {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     ClassWeaver weaver = new ClassWeaver(reader, writer, bridgeName, advice);
-    reader.accept(weaver, ClassReader.EXPAND_FRAMES);
+    reader.accept(
+        MethodRewriter.createVisitor(weaver, weaver::weaveMethod), ClassReader.EXPAND_FRAMES);
     for (AdviceMethod method : weaver.unmatched) {
       if (!method.optional) {
         throw new IllegalArgumentException("no method " + method);
@@ -66,14 +67,8 @@ final class ClassWeaver extends ClassVisitor {
     return super.visitField(access, name, descriptor, signature, value);
   }
 
-  @Override
-  public MethodVisitor visitMethod(
-      int access,
-      String name,
-      String descriptor,
-      @Nullable String signature,
-      String @Nullable [] exceptions) {
-    MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
+  private MethodVisitor weaveMethod(
+      int access, String name, String descriptor, MethodVisitor output) {
     List<AdviceMethod> matching = new ArrayList<>();
     for (AdviceMethod advice : adviceMethods) {
       if ((access & SKIPPED_METHODS) == 0
@@ -87,7 +82,7 @@ final class ClassWeaver extends ClassVisitor {
       return output;
     }
     unmatched.removeAll(matching);
-    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, null, null) {
       @Override
       public void visitEnd() {
         new MethodWeaver(owner, this, bridgeName).weaveAdvice(matching);

@@ -94,14 +94,14 @@ final class InstalledHook {
     if (failure instanceof LinkageError) {
       disable(failure.toString());
     } else {
-      unwatched.countUnwatched(hook.library(), "advice failed: " + failure.getClass().getName());
+      unwatched.reportHookFailure(hook.library(), "advice failed: " + failure.getClass().getName());
     }
   }
 
   private void disable(String reason) {
     enabled = false;
     AgentLog.logWarning("hook " + hook.library() + " is off: unsupported version: " + reason);
-    unwatched.countUnwatched(hook.library(), "unsupported version: " + reason);
+    unwatched.reportHookFailure(hook.library(), "unsupported version: " + reason);
   }
 
   private synchronized void defineBridge(@Nullable ClassLoader loader)

@@ -4,4 +4,9 @@ package io.raceproof.agent.weave;
 public interface UnwatchedCounter {
   /** Counts one operation that was not recorded. {@code description} must hold no user data. */
   void countUnwatched(String library, String description);
+
+  /** Reports that the hook for {@code library} failed or turned off, and so misses operations. */
+  default void reportHookFailure(String library, String description) {
+    countUnwatched(library, description);
+  }
 }

@@ -56,6 +56,9 @@ public sealed interface AgentMessage {
 
   record EventCompleted(Event event) implements AgentMessage {}
 
+  /** A hook failed or turned off, so the process may execute operations that no gate holds. */
+  record HookFailed(String library, String description) implements AgentMessage {}
+
   /** Sent by ordinal. */
   enum TimerKind {
     SLEEP,

@@ -26,7 +26,8 @@ final class AgentMessageCodec {
     GATE_REACHED,
     TIMER_STARTED,
     WITHDRAWN,
-    EVENT_COMPLETED
+    EVENT_COMPLETED,
+    HOOK_FAILED
   }
 
   private AgentMessageCodec() {}
@@ -77,6 +78,10 @@ final class AgentMessageCodec {
     } else if (message instanceof AgentMessage.EventCompleted completed) {
       writer.writeEnum(Type.EVENT_COMPLETED);
       EventCodec.writeEvent(writer, completed.event());
+    } else if (message instanceof AgentMessage.HookFailed failure) {
+      writer.writeEnum(Type.HOOK_FAILED);
+      writer.writeString(failure.library());
+      writer.writeString(failure.description());
     } else {
       writer.writeEnum(Type.WITHDRAWN);
     }
@@ -105,6 +110,7 @@ final class AgentMessageCodec {
               StepPath.readFrom(reader),
               reader.readLong(),
               reader.readString());
+      case HOOK_FAILED -> new AgentMessage.HookFailed(reader.readString(), reader.readString());
       case WITHDRAWN -> new AgentMessage.Withdrawn();
       case EVENT_COMPLETED -> new AgentMessage.EventCompleted(EventCodec.readEvent(reader));
     };

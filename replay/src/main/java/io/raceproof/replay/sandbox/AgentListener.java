@@ -88,6 +88,8 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       run.addStartedCall(process, call.event());
     } else if (message instanceof AgentMessage.EventCompleted completed) {
       run.addCompletedEvent(process, completed.event());
+    } else if (message instanceof AgentMessage.HookFailed failure) {
+      process.addHookFailure(failure);
     } else if (message instanceof AgentMessage.Withdrawn) {
       waits.removeWaits(
           wait -> wait.connection().equals(connection) && wait.request().id() == request.id());

@@ -26,6 +26,7 @@ final class ServiceProcess {
   private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
   private volatile AgentMessage.@Nullable Hello hello;
+  private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
   private volatile @Nullable Origin origin;
   private volatile State state = State.STARTING;
 
@@ -131,6 +132,28 @@ final class ServiceProcess {
     return new SandboxException(
         "service " + service + " " + problem + (tail.isEmpty() ? "" : "; its last output: " + tail),
         remedy);
+  }
+
+  void addHookFailure(AgentMessage.HookFailed failure) {
+    if (firstHookFailure == null) {
+      firstHookFailure = failure;
+    }
+  }
+
+  /** Ends a process whose operations may have bypassed their gates, and throws. */
+  void requireWorkingHooks() {
+    AgentMessage.HookFailed failure = firstHookFailure;
+    if (failure != null) {
+      kill();
+      throw new SandboxException(
+          "hook "
+              + failure.library()
+              + " of service "
+              + service
+              + " failed in the sandbox: "
+              + failure.description(),
+          "use a version of " + failure.library() + " that docs/agent.md lists as tested");
+    }
   }
 
   void requireAlive() {

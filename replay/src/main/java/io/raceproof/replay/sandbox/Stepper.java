@@ -182,7 +182,10 @@ final class Stepper {
           "threads " + threadNames + " ran for " + STEP_TIMEOUT.toSeconds() + " s without blocking",
           "turn off busy-waiting threads in the catalog's settings for these services");
     }
-    pool.listAssignedProcesses().forEach(ServiceProcess::requireAlive);
+    for (ServiceProcess process : pool.listAssignedProcesses()) {
+      process.requireWorkingHooks();
+      process.requireAlive();
+    }
   }
 
   private boolean isLoopSleep(Wait wait, Duration maxDuration) {

@@ -148,6 +148,18 @@ class LocalTestbedIT {
   }
 
   @Test
+  void hookThatTurnsOffMakesTheReplayInconclusive() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+
+    assertThatThrownBy(() -> fixture.injectRequest(FIRST, 1, "/unsupported-library"))
+        .isInstanceOfSatisfying(
+            SandboxException.class,
+            failure ->
+                assertThat(failure.toVerdict().reason())
+                    .contains("hook okhttp of service sample", "no method interceptors"));
+  }
+
+  @Test
   void valuesRepeatAcrossRunsAndFollowTheRecording() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
     fixture.injectRequest(FIRST, 1, "/values");

@@ -149,7 +149,7 @@ final class SqlCommand {
       }
       return command;
     } catch (RuntimeException | LinkageError failure) {
-      countUnwatched("recording failed: " + failure.getClass().getName());
+      reportFailure(failure);
       return null;
     }
   }
@@ -170,8 +170,13 @@ final class SqlCommand {
           List.of());
     } catch (Exception | LinkageError failure) {
       command.discard();
-      countUnwatched("recording failed: " + failure.getClass().getName());
+      reportFailure(failure);
     }
+  }
+
+  private static void reportFailure(Throwable failure) {
+    AgentRuntime.getBackend()
+        .reportHookFailure("jdbc", "recording failed: " + failure.getClass().getName());
   }
 
   /** The end of a transaction has no result of its own, unless it fails. */

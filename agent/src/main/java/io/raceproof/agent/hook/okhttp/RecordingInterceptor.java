@@ -41,7 +41,7 @@ final class RecordingInterceptor implements Interceptor {
       }
     } catch (RuntimeException | LinkageError failure) {
       AgentRuntime.getBackend()
-          .countUnwatched("okhttp", "hook failed: " + failure.getClass().getName());
+          .reportHookFailure("okhttp", "hook failed: " + failure.getClass().getName());
       exchange = null;
     }
     if (exchange == null) {

@@ -77,7 +77,7 @@ final class TracedConsumer implements Consumer {
           "CONSUME " + queue, delivery.toOperation(Completion.REPLIED), delivery.listLinks());
     } catch (IOException | RuntimeException | LinkageError failure) {
       AgentRuntime.getBackend()
-          .countUnwatched("rabbitmq", "delivery: " + failure.getClass().getName());
+          .reportHookFailure("rabbitmq", "delivery: " + failure.getClass().getName());
     }
   }
 
