@@ -102,7 +102,9 @@ public final class EmitterSession {
     }
     if (state == State.DISCONNECTED && now >= stateDeadlineMicros) {
       connectToNextCollector(now);
-    } else if (state == State.READY && now >= nextProbeMicros) {
+    } else if ((state == State.READY || state == State.PROBING) && now >= nextProbeMicros) {
+      // A collector that has just started ignores probes until it has the cluster's time.
+
       sendProbe();
     }
     sealIfDue(now);
@@ -197,6 +199,11 @@ public final class EmitterSession {
       buffer.getGaps().shiftTimes(correction);
       startMicros += correction;
       buffer.recordGap(Gap.Cause.CLOCK_CORRECTED, startMicros, clock.readMicros());
+    }
+    if (clockSynchronized && Math.abs(correction) == HybridClock.MAX_DRAG_MICROS) {
+      // The correction was capped, so more are needed.
+      probeIntervalMicros = TICK_MICROS;
+      nextProbeMicros = receivedLocalMicros + TICK_MICROS;
     }
     clockSynchronized = true;
     if (state == State.PROBING) {

@@ -1,5 +1,6 @@
 package io.raceproof.collector.ingest;
 
+import io.raceproof.collector.peer.ClusterClock;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.StorageQueue;
@@ -62,11 +63,12 @@ public final class Ingestor {
     if (frame instanceof Frame.BatchData data && emitterId != null) {
       handleBatch(link, emitterId, Batch.decode(data.batch()));
     } else if (frame instanceof Frame.ClockProbe probe) {
-      link.sendFrame(
-          new Frame.ClockReply(
-              probe.sentLocalMicros(),
-              scheduler.getWallMicros(),
-              peers.getClocks().getSpreadMicros()));
+      ClusterClock clock = peers.getClock();
+      if (clock.isSynchronized()) {
+        link.sendFrame(
+            new Frame.ClockReply(
+                probe.sentLocalMicros(), clock.getWallMicros(), clock.getSpreadMicros()));
+      }
     } else if (frame instanceof Frame.Hello hello && emitterId == null) {
       handleHello(link, hello);
     } else {

@@ -10,11 +10,11 @@ import io.raceproof.collector.ingest.Refusal;
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.lookup.LookupServer;
+import io.raceproof.collector.peer.ClusterClock;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.PeerNetwork;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
-import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.collector.shuffle.LateAccesses;
@@ -43,7 +43,7 @@ public final class CollectorNode {
   private static final long MAINTENANCE_MICROS = 1_000_000;
 
   private final CollectorSettings settings;
-  private final Scheduler scheduler;
+  private final ClusterClock scheduler;
   private final Peers peers;
   private final BatchLog log;
   private final Shuffler shuffler;
@@ -65,10 +65,11 @@ public final class CollectorNode {
 
   /** Recovers the log, which blocks. Nothing else happens before {@link #startTimers}. */
   public CollectorNode(
-      Member self, CollectorSettings settings, Platform platform, PeerNetwork network)
+      Member self, CollectorSettings settings, Platform system, PeerNetwork network)
       throws IOException {
     this.settings = settings;
-    scheduler = platform.scheduler();
+    scheduler = new ClusterClock(system.scheduler());
+    Platform platform = system.withScheduler(scheduler);
     startedMicros = scheduler.getMonotonicMicros();
     peers =
         new Peers(
@@ -168,6 +169,7 @@ public final class CollectorNode {
   }
 
   private void runTick() {
+    scheduler.correctOffset(peers.getMap().collectors().size());
     controller.sendHeartbeatIfDue();
     replicator.advanceCopies();
     shuffler.sendRounds();
@@ -183,21 +185,32 @@ public final class CollectorNode {
             windowCounter.getOldestOpenMicros()),
         awaitedMicros != Long.MAX_VALUE);
     if (peers.isSelfMember()) {
-      long sealedMicros = owner.getSealedMicros();
-      formerWatermark.recordSeal(sealedMicros);
-      peers.broadcastMessage(
+      broadcastProgress();
+    }
+  }
+
+  private void broadcastProgress() {
+    long processedMicros = shuffler.getProcessedMicros();
+    long sealedMicros = owner.getSealedMicros();
+    formerWatermark.recordSeal(sealedMicros);
+    long neededMicros =
+        Math.min(
+            peers.getMinimum(PeerMessage.Progress::sealedMicros),
+            candidates.getEarliestPinnedMicros());
+    boolean repairing = replicator.isRepairing();
+    PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
+    for (Member member : peers.getMap().collectors()) {
+      peers.sendMessage(
+          member,
           new PeerMessage.Progress(
               peers.getEpoch(),
-              shuffler.getProcessedMicros(),
+              processedMicros,
               sealedMicros,
-              Math.min(
-                  peers.getMinimum(PeerMessage.Progress::sealedMicros),
-                  candidates.getEarliestPinnedMicros()),
+              neededMicros,
               formerWatermark.getBoundMicros(),
-              replicator.isRepairing(),
-              admission.getLoad(ingestor.getConnectionCount()),
-              new PeerMessage.ClockReading(
-                  scheduler.getWallMicros(), peers.getClocks().getLeadMicros())));
+              repairing,
+              load,
+              scheduler.createReading(member.incarnation())));
     }
   }
 

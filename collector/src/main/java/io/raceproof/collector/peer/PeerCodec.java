@@ -163,8 +163,12 @@ public final class PeerCodec {
     writer.writeVarLong(load.writeDelayMicros());
     writer.writeBoolean(load.overloaded());
     writer.writeVarLong(load.samplingUntilMicros());
-    writer.writeLong(progress.clock().wallMicros());
-    writer.writeVarLong(progress.clock().leadMicros());
+    PeerMessage.ClockReading clock = progress.clock();
+    writer.writeLong(clock.offsetMicros());
+    writer.writeLong(clock.systemOffsetMicros());
+    writer.writeVarLong(clock.leadMicros());
+    writer.writeLong(clock.transitMicros());
+    writer.writeLong(clock.sentMicros());
   }
 
   private static PeerMessage.Progress readProgress(ByteReader reader) {
@@ -177,6 +181,11 @@ public final class PeerCodec {
         reader.readBoolean(),
         new PeerMessage.Load(
             reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()),
-        new PeerMessage.ClockReading(reader.readLong(), reader.readVarLong()));
+        new PeerMessage.ClockReading(
+            reader.readLong(),
+            reader.readLong(),
+            reader.readVarLong(),
+            reader.readLong(),
+            reader.readLong()));
   }
 }

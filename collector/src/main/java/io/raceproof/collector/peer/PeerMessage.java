@@ -70,8 +70,23 @@ public sealed interface PeerMessage {
   record Load(
       int connectionCount, long writeDelayMicros, boolean overloaded, long samplingUntilMicros) {}
 
-  /** The sender's time, and an upper bound on how far that is ahead of any other collector's. */
-  record ClockReading(long wallMicros, long leadMicros) {}
+  /**
+   * The sender's {@link ClusterClock}.
+   *
+   * @param offsetMicros its cluster time minus its monotonic time
+   * @param systemOffsetMicros its system time minus its monotonic time
+   * @param leadMicros how far its cluster time can be ahead of any other collector's
+   * @param transitMicros the least recent receive time minus send time of the receiver's readings
+   * @param sentMicros its monotonic time
+   */
+  record ClockReading(
+      long offsetMicros,
+      long systemOffsetMicros,
+      long leadMicros,
+      long transitMicros,
+      long sentMicros) {
+    static final long UNKNOWN_TRANSIT = Long.MAX_VALUE;
+  }
 
   record CoverageRequest(long epoch, long fromMicros) implements Fenced {}
 

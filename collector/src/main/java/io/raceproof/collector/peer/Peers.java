@@ -1,6 +1,5 @@
 package io.raceproof.collector.peer;
 
-import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import java.util.HashMap;
@@ -23,16 +22,16 @@ public final class Peers {
 
   private final Member self;
   private final PeerNetwork network;
-  private final Scheduler scheduler;
+  private final ClusterClock clock;
   private final Map<Long, Report> reports = new HashMap<>();
-  private final PeerClocks clocks = new PeerClocks();
+
   private ClusterMap map = ClusterMap.EMPTY;
   private Set<Long> activeIncarnations = Set.of();
 
-  public Peers(Member self, PeerNetwork network, Scheduler scheduler) {
+  public Peers(Member self, PeerNetwork network, ClusterClock clock) {
     this.self = self;
     this.network = network;
-    this.scheduler = scheduler;
+    this.clock = clock;
   }
 
   public Member getSelf() {
@@ -43,8 +42,8 @@ public final class Peers {
     return map;
   }
 
-  public PeerClocks getClocks() {
-    return clocks;
+  public ClusterClock getClock() {
+    return clock;
   }
 
   public long getEpoch() {
@@ -85,8 +84,10 @@ public final class Peers {
   }
 
   public void recordProgress(Member sender, PeerMessage.Progress progress) {
-    clocks.addReading(sender.incarnation(), progress.clock(), scheduler.getWallMicros());
-    reports.put(sender.incarnation(), new Report(progress, scheduler.getMonotonicMicros()));
+    if (sender.incarnation() != self.incarnation()) {
+      clock.addReading(sender.incarnation(), progress.clock());
+    }
+    reports.put(sender.incarnation(), new Report(progress, clock.getMonotonicMicros()));
   }
 
   /** Returns the minimum of {@code field} over all collectors, or 0 until all have reported. */
@@ -114,8 +115,7 @@ public final class Peers {
   /** Whether {@code member} has recently reported progress. */
   public boolean isResponsive(Member member) {
     Report report = reports.get(member.incarnation());
-    return report != null
-        && report.monotonicMicros > scheduler.getMonotonicMicros() - SILENCE_MICROS;
+    return report != null && report.monotonicMicros > clock.getMonotonicMicros() - SILENCE_MICROS;
   }
 
   /** Returns how long an append to the log of {@code member} takes, or 0 if unknown. */

@@ -16,6 +16,10 @@ public record Platform(
     LivenessProbe probe,
     CollectorRegistry registry,
     CandidateSink sink) {
+  public Platform withScheduler(Scheduler replacement) {
+    return new Platform(replacement, workerFactory, disk, probe, registry, sink);
+  }
+
   public Worker createWorker(String name) {
     return workerFactory.apply(name);
   }

@@ -16,11 +16,22 @@ public final class HybridClock {
   private static final int UNSYNCHRONIZED_UNCERTAINTY_MICROS = 100_000;
   private static final long MAX_DRIFT_PARTS_PER_MILLION = 50;
 
+  /** Within this time, every other emitter has probed a collector too. */
+  private static final long CORRECTION_MEMORY_MICROS = 10_000_000;
+
+  /**
+   * A peer's message moved the clock to {@code targetMicros}, which was {@code leadMicros} ahead.
+   */
+  private record Drag(long targetMicros, long leadMicros) {}
+
   private final LongSupplier localMicros;
   private final AtomicLong latestMicros = new AtomicLong();
   private volatile long offsetMicros;
   private volatile int uncertaintyMicros = UNSYNCHRONIZED_UNCERTAINTY_MICROS;
   private volatile long collectorSpreadMicros;
+  private volatile Drag lastDrag = new Drag(0, 0);
+  private volatile long recentCorrectionMicros;
+  private long lastCorrectionMicros;
   private long lastProbeMicros;
 
   /** {@code localMicros} must be monotonic, and near the time since the epoch. */
@@ -56,17 +67,30 @@ public final class HybridClock {
   }
 
   public void observePeer(long peerMicros) {
-    latestMicros.accumulateAndGet(
-        Math.min(peerMicros, readLocalMicros() + offsetMicros + MAX_DRAG_MICROS), Math::max);
+    if (peerMicros <= latestMicros.get()) {
+      return;
+    }
+    long now = readLocalMicros() + offsetMicros;
+    long targetMicros = Math.min(peerMicros, now + MAX_DRAG_MICROS);
+    if (targetMicros > now) {
+      lastDrag = new Drag(targetMicros, targetMicros - now);
+    }
+    latestMicros.accumulateAndGet(targetMicros, Math::max);
   }
 
   /**
-   * Returns this clock's share of the error between two processes' times. Each follows some
-   * collector, directly or through a peer's message, so each accounts for half of the collectors'
-   * spread.
+   * Returns this clock's share of the error between two processes' times. Each accounts for half of
+   * the collectors' spread, and for all of its own recent movement, which the other may not have
+   * made.
    */
   public int getUncertaintyMicros() {
-    return (int) Math.min(Integer.MAX_VALUE, uncertaintyMicros + collectorSpreadMicros / 2);
+    Drag drag = lastDrag;
+    long dragMicros =
+        latestMicros.get() <= drag.targetMicros + drag.leadMicros ? drag.leadMicros : 0;
+    return (int)
+        Math.min(
+            Integer.MAX_VALUE,
+            uncertaintyMicros + collectorSpreadMicros / 2 + recentCorrectionMicros + dragMicros);
   }
 
   public void setCollectorSpread(long spreadMicros) {
@@ -89,6 +113,7 @@ public final class HybridClock {
     if (!first) {
       // One collector with a wrong clock must not move an emitter far.
       correction = Math.max(-MAX_DRAG_MICROS, Math.min(MAX_DRAG_MICROS, correction));
+      recordCorrection(Math.abs(correction), receivedLocalMicros);
     }
     long offset = previousOffset + correction;
     offsetMicros = offset;
@@ -108,5 +133,16 @@ public final class HybridClock {
     uncertaintyMicros = (int) Math.min(Integer.MAX_VALUE, bound);
     lastProbeMicros = receivedLocalMicros;
     return correction;
+  }
+
+  private void recordCorrection(long distanceMicros, long localMicros) {
+    boolean expired = localMicros - lastCorrectionMicros >= CORRECTION_MEMORY_MICROS;
+    recentCorrectionMicros = (expired ? 0 : recentCorrectionMicros) + distanceMicros;
+    // Steady small corrections for drift must not keep a large one from expiring.
+    if (expired
+        || distanceMicros == MAX_DRAG_MICROS
+        || 2 * distanceMicros > recentCorrectionMicros) {
+      lastCorrectionMicros = localMicros;
+    }
   }
 }

@@ -8,7 +8,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HybridClockTest {
   private static final long START_MICROS = 1_800_000_000_000_000L;
-  private final HybridClock clock = new HybridClock(() -> START_MICROS);
+  private long localMicros = START_MICROS;
+  private final HybridClock clock = new HybridClock(() -> localMicros);
+
+  @Test
+  void uncertaintyCoversPeerDragWhileItLasts() {
+    clock.applyProbe(localMicros, localMicros, localMicros);
+
+    clock.observePeer(localMicros + 30_000);
+    assertThat(clock.getUncertaintyMicros()).isEqualTo(30_000);
+
+    localMicros += 100_000;
+    clock.readMicros();
+    assertThat(clock.getUncertaintyMicros()).isZero();
+  }
+
+  @Test
+  void uncertaintyCoversCorrectionUntilOtherEmittersHaveProbed() {
+    clock.applyProbe(localMicros, localMicros, localMicros);
+
+    for (int expectedMicros : new int[] {50_000, 50_000, 0}) {
+      localMicros += 8_000_000;
+      clock.applyProbe(localMicros, localMicros + 50_000, localMicros);
+      assertThat(clock.getUncertaintyMicros()).isEqualTo(expectedMicros);
+    }
+  }
+
+  @Test
+  void uncertaintyCoversHalfOfTheCollectorSpread() {
+    clock.setCollectorSpread(30_000);
+    clock.applyProbe(localMicros, localMicros, localMicros);
+
+    assertThat(clock.getUncertaintyMicros()).isEqualTo(15_000);
+  }
 
   @Test
   void receiptFollowsSending() {

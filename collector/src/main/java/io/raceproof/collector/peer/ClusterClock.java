@@ -1,0 +1,168 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.collector.peer.PeerMessage.ClockReading;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.protocol.clock.HybridClock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * A scheduler whose wall clock is the cluster's time: the monotonic clock, plus an offset that
+ * follows the median of the collectors. One wrong or jumping system clock therefore moves nothing.
+ * Each correction is the smallest that the readings prove necessary. Confined to the collector's
+ * thread.
+ */
+public final class ClusterClock implements Scheduler {
+  private static final long PEER_TIMEOUT_MICROS = 10_000_000;
+  private static final long SYNCHRONIZATION_TIMEOUT_MICROS = 2_000_000;
+  private static final long MAX_DRIFT_PARTS_PER_MILLION = 100;
+
+  /**
+   * A peer's latest reading.
+   *
+   * @param transitMicros the least recent difference between a reading's receive time and its send
+   *     time: this monotonic clock's lead over the peer's, plus the latency
+   */
+  private record Peer(ClockReading reading, long transitMicros, long receivedMicros) {}
+
+  /** The offsets that the readings cannot tell from a reference clock's. */
+  private record OffsetRange(long minMicros, long maxMicros) {
+    long clampOffset(long offsetMicros, long slackMicros) {
+      return Math.max(minMicros - slackMicros, Math.min(maxMicros + slackMicros, offsetMicros));
+    }
+  }
+
+  private final Scheduler system;
+  private final Map<Long, Peer> peers = new HashMap<>();
+  private final long startedMicros;
+  private long offsetMicros;
+  private long leadMicros;
+  private long spreadMicros;
+  private boolean measuredMajority;
+
+  public ClusterClock(Scheduler system) {
+    this.system = system;
+    startedMicros = system.getMonotonicMicros();
+    // A preemption between the two clock readings can only lower their difference.
+    offsetMicros = LongStream.generate(this::measureSystemOffset).limit(5).max().orElseThrow();
+  }
+
+  @Override
+  public long getWallMicros() {
+    return system.getMonotonicMicros() + offsetMicros;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return system.getMonotonicMicros();
+  }
+
+  @Override
+  public void scheduleTask(long delayMicros, Runnable task) {
+    system.scheduleTask(delayMicros, task);
+  }
+
+  /**
+   * Whether this clock has followed a majority of the collectors, or has stopped waiting for one.
+   */
+  public boolean isSynchronized() {
+    return measuredMajority
+        || getMonotonicMicros() - startedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS;
+  }
+
+  /** Returns how far any collector's time can be ahead of any other's. */
+  public long getSpreadMicros() {
+    return spreadMicros;
+  }
+
+  public ClockReading createReading(long receiverIncarnation) {
+    Peer receiver = peers.get(receiverIncarnation);
+    return new ClockReading(
+        offsetMicros,
+        measureSystemOffset(),
+        leadMicros,
+        receiver == null ? ClockReading.UNKNOWN_TRANSIT : receiver.transitMicros,
+        getMonotonicMicros());
+  }
+
+  void addReading(long senderIncarnation, ClockReading reading) {
+    long now = getMonotonicMicros();
+    long transitMicros = now - reading.sentMicros();
+    Peer previous = peers.get(senderIncarnation);
+    if (previous != null) {
+      long driftMicros = (now - previous.receivedMicros) * MAX_DRIFT_PARTS_PER_MILLION / 1_000_000;
+      transitMicros = Math.min(transitMicros, previous.transitMicros + driftMicros);
+    }
+    peers.put(senderIncarnation, new Peer(reading, transitMicros, now));
+  }
+
+  /**
+   * Applies the readings so far. The cluster has {@code collectorCount} collectors, or 0 if
+   * unknown.
+   */
+  public void correctOffset(int collectorCount) {
+    long now = getMonotonicMicros();
+    peers.values().removeIf(peer -> now - peer.receivedMicros > PEER_TIMEOUT_MICROS);
+    List<Peer> measured =
+        peers.values().stream()
+            .filter(peer -> peer.reading.transitMicros() != ClockReading.UNKNOWN_TRANSIT)
+            .toList();
+    int lowerIndex = measured.size() / 2;
+    int upperIndex = (measured.size() + 1) / 2;
+
+    // An even number of clocks has two medians. If they are near each other, the later one wins.
+    OffsetRange lower = selectRange(measured, ClockReading::offsetMicros, offsetMicros, lowerIndex);
+    OffsetRange upper = selectRange(measured, ClockReading::offsetMicros, offsetMicros, upperIndex);
+    boolean near = upper.minMicros - lower.maxMicros <= HybridClock.MAX_DRAG_MICROS;
+    offsetMicros =
+        new OffsetRange((near ? upper : lower).minMicros, upper.maxMicros)
+            .clampOffset(offsetMicros, 0);
+
+    // The slack keeps the time from stepping when a change of members moves the system clocks'
+    // median.
+    long systemOffsetMicros = measureSystemOffset();
+    offsetMicros =
+        new OffsetRange(
+                selectRange(
+                        measured, ClockReading::systemOffsetMicros, systemOffsetMicros, lowerIndex)
+                    .minMicros,
+                selectRange(
+                        measured, ClockReading::systemOffsetMicros, systemOffsetMicros, upperIndex)
+                    .maxMicros)
+            .clampOffset(offsetMicros, HybridClock.MAX_DRAG_MICROS);
+
+    leadMicros =
+        measured.stream()
+            .mapToLong(peer -> offsetMicros + peer.transitMicros - peer.reading.offsetMicros())
+            .reduce(0, Math::max);
+    spreadMicros =
+        measured.stream()
+            .mapToLong(peer -> peer.reading.leadMicros())
+            .reduce(leadMicros, Math::max);
+    measuredMajority |= collectorCount > 0 && measured.size() >= collectorCount / 2;
+  }
+
+  /**
+   * Bounds the offset of the {@code index}-th earliest clock, among this collector's and its
+   * peers'.
+   */
+  private static OffsetRange selectRange(
+      List<Peer> peers, ToLongFunction<ClockReading> offsets, long ownOffsetMicros, int index) {
+    ToLongFunction<ToLongFunction<Peer>> selection =
+        bound ->
+            LongStream.concat(LongStream.of(ownOffsetMicros), peers.stream().mapToLong(bound))
+                .sorted()
+                .toArray()[index];
+    return new OffsetRange(
+        selection.applyAsLong(peer -> offsets.applyAsLong(peer.reading) - peer.transitMicros),
+        selection.applyAsLong(
+            peer -> offsets.applyAsLong(peer.reading) + peer.reading.transitMicros()));
+  }
+
+  private long measureSystemOffset() {
+    return system.getWallMicros() - system.getMonotonicMicros();
+  }
+}
