@@ -2,6 +2,7 @@ package com.woodvale.harness;
 
 import com.woodvale.gateway.GatewayPaths;
 import com.woodvale.host.GatewayMain;
+import com.woodvale.host.ServiceMain;
 import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.Topology;
 import com.woodvale.util.Address;
@@ -18,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -74,16 +77,31 @@ public final class Deployment {
         processIndex < topology.spec().size().processCount();
         processIndex++) {
       String name = topology.getProcessName(processIndex);
-      listeners.addAll(topology.getInstances(processIndex));
       for (Address instance : selectLocal(topology.getInstances(processIndex), host)) {
         Catalog.Service service = Catalog.describeInstance(topology, build, processIndex, instance);
         List<String> command = new ArrayList<>(service.command());
         command.addAll(command.indexOf("-jar"), jvmOptions);
         command.add(1, "-Draceproof.service=" + name);
         processes.startProcess(name + "-" + instance.port(), command, service.env());
+        listeners.add(instance);
       }
     }
     selectLocal(listeners, host).forEach(this::waitUntilListening);
+  }
+
+  /** Warms up the services of one host in parallel. Every host's Redis shards must be running. */
+  static void warmUpServices(Topology topology, int hostIndex) {
+    String host = topology.hosts().get(hostIndex);
+    List<CompletableFuture<Http.Response>> responses =
+        IntStream.range(0, topology.spec().size().processCount())
+            .mapToObj(processIndex -> selectLocal(topology.getInstances(processIndex), host))
+            .flatMap(List::stream)
+            .map(
+                instance ->
+                    Http.sendAsync(
+                        Http.buildPost(instance.toUri(ServiceMain.WARM_UP_PATH), Document.EMPTY)))
+            .toList();
+    responses.forEach(CompletableFuture::join);
   }
 
   public void stopProcesses() throws IOException {

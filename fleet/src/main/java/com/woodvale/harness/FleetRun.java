@@ -71,6 +71,7 @@ public final class FleetRun {
 
   /** Sends the traffic and writes the audit to {@code directory}. */
   public static HostAudit sendTraffic(DataDirectory directory, LoadGenerator.Share share) {
+    Deployment.warmUpServices(share.topology(), share.hostIndex());
     Progress.log("sending traffic for " + share.profile().duration().toSeconds() + " s");
     HostAudit audit = LoadGenerator.generateLoad(share);
     directory.writeAudit(share.hostIndex(), audit);

@@ -11,14 +11,17 @@ import com.woodvale.platform.Role;
 import com.woodvale.platform.ServiceClient;
 import com.woodvale.platform.Shop;
 import com.woodvale.scenario.Variant;
+import com.woodvale.store.ClientLibrary;
 import com.woodvale.store.Redis;
 import com.woodvale.util.Document;
 import com.woodvale.util.Http;
 import com.woodvale.util.Json;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -31,6 +34,7 @@ final class ServiceHost {
   private final Topology topology;
   private final int processIndex;
   private final Map<String, Function<Document, Http.Response>> routes = new HashMap<>();
+  private final Set<ClientLibrary> clientLibraries = EnumSet.noneOf(ClientLibrary.class);
 
   private ServiceHost(Topology topology, int processIndex) {
     this.topology = topology;
@@ -49,7 +53,17 @@ final class ServiceHost {
     for (Flow flow : FlowGenerator.generateFlows(topology)) {
       host.installFlow(flow, build.apply(flow.variant()));
     }
+    host.routes.put(ServiceMain.WARM_UP_PATH, request -> host.warmUpClients());
     Http.startServer(HostEnvironment.readBindAddress(), host::routeRequest);
+  }
+
+  /** A client's first connection takes seconds, which a chain of cold services would add up. */
+  private Http.Response warmUpClients() {
+    clientLibraries.forEach(
+        library ->
+            library.checkConnection(
+                topology.redisShards().get(processIndex % topology.redisShards().size())));
+    return new Http.Response(200, Document.EMPTY);
   }
 
   private Http.Response routeRequest(HttpExchange exchange, Document request) {
@@ -73,6 +87,7 @@ final class ServiceHost {
             && flow.discovery().getServiceIndex(component.role()) != serviceIndex) {
           continue;
         }
+        clientLibraries.add(flow.traits().client());
         if (component instanceof Component.Endpoint endpoint) {
           routes.put(
               ServiceClient.formatPath(

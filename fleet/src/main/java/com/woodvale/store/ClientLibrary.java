@@ -8,6 +8,11 @@ public enum ClientLibrary {
   LETTUCE_SYNC,
   LETTUCE_ASYNC;
 
+  /** Opens and closes one connection, which loads and initializes the library. */
+  public void checkConnection(Address address) {
+    connect(address).close();
+  }
+
   RedisConnection connect(Address address) {
     return this == JEDIS
         ? new JedisConnection(address)

@@ -7,6 +7,7 @@ import com.woodvale.scenario.Variants;
 import com.woodvale.score.AuditedFlow;
 import com.woodvale.util.Json;
 import com.woodvale.util.Threads;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,27 @@ class FleetAuditIT {
     assertThat(runAudit("--fixed", "--twin-copies=0", "--plain"))
         .isNotEmpty()
         .allMatch(flow -> flow.counts().harms() == 0);
+  }
+
+  /** With seed 1 the chain uses Lettuce, which takes seconds to initialize in each process. */
+  @Test
+  void servicesInitializeTheirClientsBeforeTheFirstTrial() throws Exception {
+    startAudit(
+        List.of(
+            "--seconds=1",
+            "--seed=1",
+            "--processes=2",
+            "--flows=approval/chain",
+            "--trial-rate=0",
+            "--checkout-rate=0",
+            "--jvm-option=-Xlog:class+load:file=classes-%p.txt"));
+    waitForExit();
+
+    File[] classLogs =
+        directory.resolve("data").toFile().listFiles((parent, name) -> name.startsWith("classes-"));
+    assertThat(classLogs)
+        .hasSize(3)
+        .allSatisfy(log -> assertThat(log).content().contains("io.lettuce.core.RedisClient "));
   }
 
   @Test
