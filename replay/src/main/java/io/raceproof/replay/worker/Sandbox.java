@@ -109,7 +109,9 @@ public final class Sandbox implements AutoCloseable {
     if (closed) {
       throw new SandboxException("the sandbox is closed", "repeat the replay");
     }
-    if (options.isolation() == Isolation.NONE && !options.allowUnisolated()) {
+    if (options.isolation() == Isolation.NONE
+        && (configuration.services().isEmpty()
+            || !configuration.services().values().stream().allMatch(options.mayRunUnisolated()))) {
       throw new SandboxException(
           "kernel isolation is unavailable, so no service was run "
               + Isolation.listDetectionErrors(),

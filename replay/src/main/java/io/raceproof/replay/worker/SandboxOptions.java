@@ -1,23 +1,25 @@
 package io.raceproof.replay.worker;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.replay.isolation.Isolation;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /**
  * How a machine runs sandboxes.
  *
  * @param slotCount the number of sandboxes, each of which replays one job at a time
- * @param allowUnisolated whether to run services when {@code isolation} is {@code NONE}. A service
- *     can then reach the network, so this is only for services with no outside dependency
+ * @param mayRunUnisolated must accept every catalog entry for any to run when {@code isolation} is
+ *     {@code NONE}, because a service can then reach the network and the host's files
  */
 public record SandboxOptions(
     int slotCount,
     Path agentJar,
     Isolation isolation,
-    boolean allowUnisolated,
+    Predicate<ServiceEntry> mayRunUnisolated,
     Duration jobTimeout) {
   private static final int CORES_PER_SLOT = 2;
   private static final long MIN_SLOT_MEMORY_BYTES = 3L << 30;
@@ -38,24 +40,24 @@ public record SandboxOptions(
         (int) Math.max(1, slotCount),
         agentJar.toAbsolutePath(),
         Isolation.detectAvailable(),
-        false,
+        entry -> false,
         Duration.ofMinutes(4));
   }
 
   public SandboxOptions withSlotCount(int count) {
-    return new SandboxOptions(count, agentJar, isolation, allowUnisolated, jobTimeout);
+    return new SandboxOptions(count, agentJar, isolation, mayRunUnisolated, jobTimeout);
   }
 
   public SandboxOptions withIsolation(Isolation kind) {
-    return new SandboxOptions(slotCount, agentJar, kind, allowUnisolated, jobTimeout);
+    return new SandboxOptions(slotCount, agentJar, kind, mayRunUnisolated, jobTimeout);
   }
 
-  public SandboxOptions withUnisolatedFallback() {
-    return new SandboxOptions(slotCount, agentJar, isolation, true, jobTimeout);
+  public SandboxOptions withUnisolatedFallback(Predicate<ServiceEntry> filter) {
+    return new SandboxOptions(slotCount, agentJar, isolation, filter, jobTimeout);
   }
 
   public SandboxOptions withJobTimeout(Duration timeout) {
-    return new SandboxOptions(slotCount, agentJar, isolation, allowUnisolated, timeout);
+    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, timeout);
   }
 
   long getSlotMemoryBytes() {

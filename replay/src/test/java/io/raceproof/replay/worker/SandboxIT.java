@@ -39,7 +39,8 @@ class SandboxIT {
     List<ProcessHandle> processes;
 
     try (Sandbox sandbox =
-        new Sandbox(createOptions().withIsolation(isolation).withUnisolatedFallback())) {
+        new Sandbox(
+            createOptions().withIsolation(isolation).withUnisolatedFallback(entry -> true))) {
       ServiceCheck check = sandbox.checkService("service", createSampleConfiguration(directory));
       processes = ProcessHandle.current().descendants().toList();
 
@@ -63,11 +64,27 @@ class SandboxIT {
   }
 
   @Test
+  void refusesAnEntryThatAReloadAddsToAnUnisolatedCatalog() {
+    SandboxOptions options =
+        createOptions()
+            .withIsolation(Isolation.NONE)
+            .withUnisolatedFallback(entry -> entry.command().contains("allowed"));
+    try (Sandbox sandbox = new Sandbox(options)) {
+      for (String fileName : List.of("allowed", "refused")) {
+        sandbox.checkService("service", createConfiguration(directory, "touch", fileName));
+      }
+    }
+
+    assertThat(directory.resolve("allowed")).exists();
+    assertThat(directory.resolve("refused")).doesNotExist();
+  }
+
+  @Test
   void scrubsTheEnvironmentAndSeesAReplacedScript() throws IOException {
     Configuration configuration = createConfiguration(directory, "sh", "start.sh");
     assertThat(System.getenv("MAVEN_PROJECTBASEDIR")).isNotNull();
 
-    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback())) {
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
       for (String version : List.of("first", "second")) {
         Path script =
             Files.writeString(
@@ -84,7 +101,9 @@ class SandboxIT {
   void endsAJobAtItsTimeout() {
     try (Sandbox sandbox =
         new Sandbox(
-            createOptions().withUnisolatedFallback().withJobTimeout(Duration.ofSeconds(2)))) {
+            createOptions()
+                .withUnisolatedFallback(entry -> true)
+                .withJobTimeout(Duration.ofSeconds(2)))) {
       assertThat(
               sandbox
                   .checkService("service", createConfiguration(directory, "sleep", "600"))
@@ -112,7 +131,7 @@ class SandboxIT {
   /** The worker of {@link #endsWhenItsWorkerIsKilled}. */
   public static void main(String[] arguments) throws InterruptedException {
     Path directory = Path.of(arguments[0]);
-    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback())) {
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
       System.out.println(
           sandbox.checkService("service", createSampleConfiguration(directory)).ready());
       Thread.sleep(2 * TIMEOUT.toMillis());

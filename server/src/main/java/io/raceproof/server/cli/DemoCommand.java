@@ -51,7 +51,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    tuning.allowUnisolated = true;
+
     tuning.slotCount =
         Math.max(1, Math.min(MAX_SLOTS, Runtime.getRuntime().availableProcessors() / 2));
     if (Isolation.detectAvailable() == Isolation.NONE) {

@@ -2,6 +2,7 @@ package io.raceproof.server.cli;
 
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.replay.worker.SandboxOptions;
+import io.raceproof.server.local.DemoFleet;
 import io.raceproof.server.local.Installation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,10 +38,6 @@ final class TuningOptions {
           "The log size from which a collector refuses batches. Default: ${DEFAULT-VALUE}.")
   long maxLogMebibytes = CollectorSettings.DEFAULT.maxLogBytes() >> 20;
 
-  /** Only the demo sets this: its services have no outside dependency that a replay could reach. */
-  @Option(names = "--allow-unisolated-demo", hidden = true)
-  boolean allowUnisolated;
-
   CollectorSettings toCollectorSettings() {
     CollectorSettings defaults = CollectorSettings.DEFAULT;
     return defaults
@@ -54,7 +51,7 @@ final class TuningOptions {
   SandboxOptions toSandboxOptions() {
     SandboxOptions options = SandboxOptions.createDefault(Installation.getCurrent().getAgentJar());
     options = slotCount == null ? options : options.withSlotCount(slotCount);
-    return allowUnisolated ? options.withUnisolatedFallback() : options;
+    return options.withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
   }
 
   List<String> toArguments() {
@@ -68,9 +65,7 @@ final class TuningOptions {
     if (slotCount != null) {
       arguments.add("--sandbox-slots=" + slotCount);
     }
-    if (allowUnisolated) {
-      arguments.add("--allow-unisolated-demo");
-    }
+
     return arguments;
   }
 }

@@ -31,6 +31,7 @@ class CommandLineIT {
       textBlock =
           """
       findings --bogus | Unknown option: '--bogus'
+      node --roles sandbox --data-dir data --allow-unisolated-demo | Unknown option
       cluster | Missing required subcommand
       cluster start --config bad.yaml --data-dir data | bad.yaml:2: unknown key 'service'
       cluster stop --data-dir data | no cluster was started in data
