@@ -1,5 +1,6 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.util.AgentLog;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.gate.AgentMessage;
@@ -69,9 +70,14 @@ final class HostClient {
   private void writeRequest(long requestId, AgentMessage message) {
     try {
       connection.writeRequest(requestId, message);
-    } catch (IOException hostExited) {
-      Runtime.getRuntime().halt(1);
+    } catch (IOException e) {
+      haltProcess(e);
     }
+  }
+
+  private static void haltProcess(IOException cause) {
+    AgentLog.logWarning("halting because the connection to the sandbox failed: " + cause);
+    Runtime.getRuntime().halt(1);
   }
 
   private void readReplies() {
@@ -83,8 +89,8 @@ final class HostClient {
           handler.accept(reply.content());
         }
       }
-    } catch (IOException hostExited) {
-      Runtime.getRuntime().halt(1);
+    } catch (IOException e) {
+      haltProcess(e);
     }
   }
 }

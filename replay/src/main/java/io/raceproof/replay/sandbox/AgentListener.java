@@ -8,6 +8,7 @@ import io.raceproof.replay.router.LoopbackServer;
 import io.raceproof.replay.router.Router;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.function.Supplier;
 
 /** Reads agents' messages, on one thread for each connection. */
@@ -44,7 +45,21 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
 
     try {
       while (true) {
-        handleRequest(process, connection, connection.readRequest());
+        GateConnection.Request request = connection.readRequest();
+        try {
+          handleRequest(process, connection, request);
+        } catch (SocketException processExited) {
+          throw processExited;
+        } catch (IOException | RuntimeException e) {
+          // Closing the connection alone would halt the agent's JVM with status 1 and no message.
+          process.kill(
+              "was ended because the sandbox could not serve its "
+                  + request.message().getClass().getSimpleName()
+                  + ": "
+                  + e,
+              "run `raceproof doctor`");
+          throw e;
+        }
       }
     } finally {
       waits.removeWaits(wait -> wait.connection().equals(connection));

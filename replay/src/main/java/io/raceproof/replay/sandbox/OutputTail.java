@@ -11,28 +11,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** Drains a service's output and keeps its last lines for error messages. Thread-safe. */
+/**
+ * Drains a service's output and keeps its last lines, without secrets, for error messages.
+ * Thread-safe.
+ */
 final class OutputTail {
-  private static final int MAX_LINE_COUNT = 5;
-  private static final int MAX_LINE_LENGTH = 240;
+  private static final int MAX_LINE_COUNT = 6;
+  private static final int MAX_LINE_LENGTH = 320;
 
   /** What a JVM prints about the options that the sandbox adds. */
   private static final Pattern LAUNCH_NOTICE =
       Pattern.compile("^Picked up JAVA_TOOL_OPTIONS|VM warning: Options? .* deprecated");
 
+  private static final Pattern ERROR_LINE =
+      Pattern.compile("(Exception|Error)\\b|ERROR|FATAL|SEVERE");
+
+  private final SecretMask mask;
   private final Deque<String> lines = new ArrayDeque<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
-  private OutputTail() {}
+  /** Shutdown messages often follow the line that names the cause. */
+  private String lastErrorLine = "";
 
-  static OutputTail startReading(String service, InputStream stream) {
-    OutputTail tail = new OutputTail();
+  private OutputTail(SecretMask mask) {
+    this.mask = mask;
+  }
+
+  static OutputTail startReading(String service, InputStream stream, SecretMask mask) {
+    OutputTail tail = new OutputTail(mask);
     new Thread(() -> tail.readLines(service, stream), "service-output").start();
     return tail;
   }
 
   synchronized String getText() {
-    return String.join(" | ", lines);
+    boolean errorIsShown = lastErrorLine.isEmpty() || lines.contains(lastErrorLine);
+    return (errorIsShown ? "" : lastErrorLine + " | ... | ") + String.join(" | ", lines);
   }
 
   /** Waits briefly for the rest of an exited process's output. */
@@ -46,7 +59,7 @@ final class OutputTail {
       for (String line; (line = reader.readLine()) != null; ) {
         SandboxLog.printLine(service, line);
         if (!line.isBlank() && !line.startsWith("\t") && !LAUNCH_NOTICE.matcher(line).find()) {
-          addLine(line);
+          addLine(mask.maskLine(line));
         }
       }
     } catch (IOException e) {
@@ -61,5 +74,8 @@ final class OutputTail {
       lines.removeFirst();
     }
     lines.addLast(line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)));
+    if (ERROR_LINE.matcher(line).find()) {
+      lastErrorLine = lines.getLast();
+    }
   }
 }

@@ -117,7 +117,13 @@ public final class ProcessPool {
     if (!evictProcesses(0)) {
       processes.values().stream()
           .max(Comparator.comparingLong(ProcessPool::readResidentBytes))
-          .ifPresent(ServiceProcess::kill);
+          .ifPresent(
+              process ->
+                  process.kill(
+                      "was ended because the sandbox exceeded its memory limit of "
+                          + (memoryLimitBytes >> 20)
+                          + " MiB",
+                      "lower the service's heap size or `--sandbox-slots`"));
     }
   }
 

@@ -22,6 +22,7 @@ final class ServiceProcess {
   private final ServiceEntry entry;
   private final String bindAddress;
   private final Process process;
+  private final SecretMask mask;
   private final OutputTail output;
   private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
@@ -29,6 +30,7 @@ final class ServiceProcess {
   private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
   private volatile @Nullable Origin origin;
   private volatile State state = State.STARTING;
+  private volatile @Nullable SandboxException killCause;
 
   /** A process passes through these in order. */
   enum State {
@@ -43,7 +45,8 @@ final class ServiceProcess {
     this.entry = entry;
     this.bindAddress = bindAddress;
     this.process = process;
-    output = OutputTail.startReading(service, process.getInputStream());
+    mask = new SecretMask(entry);
+    output = OutputTail.startReading(service, process.getInputStream(), mask);
   }
 
   String getService() {
@@ -157,11 +160,33 @@ final class ServiceProcess {
   }
 
   void requireAlive() {
-    if (!process.isAlive()) {
-      output.awaitEnd();
-      throw createFailure(
-          "exited with status " + process.exitValue() + " in the sandbox",
-          "check `services." + service + ".command`, which must stay in the foreground");
+    if (process.isAlive()) {
+      return;
+    }
+    SandboxException cause = killCause;
+    if (cause != null) {
+      throw cause;
+    }
+    output.awaitEnd();
+    String problem = "exited with status " + process.exitValue() + " in the sandbox";
+    String remedy =
+        process.exitValue() == 0
+            ? "check `services." + service + ".command`, which must stay in the foreground"
+            : "check the command and `env` of `services." + service + "`";
+    throw output.getText().isEmpty()
+        ? createFailure(
+            problem + " and printed nothing", remedy + "; log to standard output to see the cause")
+        : createFailure(problem, remedy);
+  }
+
+  /**
+   * Ends the process. {@link #requireAlive} then reports {@code problem} instead of the exit
+   * status.
+   */
+  void kill(String problem, String remedy) {
+    if (process.isAlive()) {
+      killCause = createFailure(mask.maskLine(problem), remedy);
+      kill();
     }
   }
 

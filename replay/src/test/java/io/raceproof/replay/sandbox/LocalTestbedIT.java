@@ -220,7 +220,9 @@ class LocalTestbedIT {
     LocalTestbed testbed = TestbedFixture.startRun().getTestbed();
 
     assertThat(testbed.checkService("unlisted").detail()).contains("not in the catalog");
-    assertThat(testbed.checkService("exiting").detail()).contains("status 7", "no such table");
+    assertThat(testbed.checkService("exiting").detail())
+        .contains("status 7", "ERROR: ${DB_PASSWORD} was rejected", "19 | 20")
+        .doesNotContain("hunter2");
     assertThat(testbed.checkService("not-java").detail()).contains("did not start a JVM");
     ServiceCheck check = testbed.checkService("sample");
     assertThat(check.ready()).isTrue();

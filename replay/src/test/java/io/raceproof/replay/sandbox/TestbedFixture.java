@@ -164,8 +164,8 @@ final class TestbedFixture {
                 Map.of("authorization", "Bearer sandbox")),
         "exiting",
             new ServiceEntry(
-                List.of("sh", "-c", "echo no such table; exit 7"),
-                Map.of(),
+                List.of("sh", "-c", "echo ERROR: $DB_PASSWORD was rejected; seq 20; exit 7"),
+                Map.of("DB_PASSWORD", "hunter2"),
                 directory,
                 port,
                 null,
