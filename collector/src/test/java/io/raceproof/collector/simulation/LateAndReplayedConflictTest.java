@@ -3,10 +3,12 @@ package io.raceproof.collector.simulation;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,8 +23,8 @@ class LateAndReplayedConflictTest {
   @ParameterizedTest
   @CsvSource({"25, false", "40, false", "25, true", "40, true"})
   void conflictWithinTheRetentionGetsAnIncompleteCandidate(
-      int delaySeconds, boolean predecessorLost) {
-    runDelayedRace(delaySeconds, predecessorLost);
+      int delaySeconds, boolean neighborsLost) {
+    runDelayedRace(delaySeconds, neighborsLost);
     assertThat(cluster.history.candidates)
         .filteredOn(candidate -> candidate.witness().anomaly() == Anomaly.OVERWRITTEN_READ)
         .isNotEmpty()
@@ -76,15 +78,12 @@ class LateAndReplayedConflictTest {
   }
 
   /** Runs a race of which one request reaches the collectors {@code delaySeconds} late. */
-  private void runDelayedRace(int delaySeconds, boolean predecessorLost) {
-    if (predecessorLost) {
-      lateEmitter.withheldSequence = lateEmitter.nextSequence;
-      while (lateEmitter.nextSequence == lateEmitter.withheldSequence) {
-        cluster.queue.runFor(SECOND / 100);
-      }
-    }
-    lateEmitter.withholdsAll = true;
-    simulation.workload.startRace(List.of(lateEmitter), List.of(timelyEmitter));
+  private void runDelayedRace(int delaySeconds, boolean neighborsLost) {
+    lateEmitter.withheldBatches = header -> true;
+    long startMicros = cluster.queue.getNowMicros();
+    cluster.queue.runFor(SECOND / 10);
+    emitRewrite(timelyEmitter, 1, startMicros);
+    emitRewrite(lateEmitter, 2, startMicros);
     // Unrelated accesses make the shards evict old ones.
     for (int tick = 0; tick < delaySeconds * 10; tick++) {
       for (int count = 0; count < 100; count++) {
@@ -92,7 +91,26 @@ class LateAndReplayedConflictTest {
       }
       cluster.queue.runFor(SECOND / 10);
     }
-    lateEmitter.withholdsAll = false;
+    lateEmitter.withheldBatches =
+        header ->
+            neighborsLost
+                && header.eventCount() == 0
+                && header.createdMicros() < startMicros + 2 * SECOND;
     cluster.queue.runFor(20 * SECOND);
+  }
+
+  /** Emits a whole request that reads and then writes one key, so that one batch holds it. */
+  private static void emitRewrite(SimulatedEmitter emitter, long traceId, long startMicros) {
+    TraceBuilder trace = new TraceBuilder(traceId, startMicros, "POST /stock");
+    emitter.emitEvent(
+        trace.createCommand(
+            new TraceBuilder.Step(emitter.origin, Label.of(1), startMicros, startMicros),
+            "stock:1",
+            AccessType.READ));
+    emitter.emitEvent(
+        trace.createCommand(
+            Workload.endStep(emitter, emitter.readMicros(), 2), "stock:1", AccessType.WRITE));
+    emitter.emitEvent(
+        trace.createMessage(EventKind.ENTRY, Workload.endStep(emitter, startMicros, 0)));
   }
 }

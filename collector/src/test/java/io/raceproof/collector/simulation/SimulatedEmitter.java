@@ -6,6 +6,7 @@ import io.raceproof.emitter.EmitterSession;
 import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.emitter.Transport;
 import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
@@ -14,6 +15,7 @@ import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,8 @@ final class SimulatedEmitter implements Transport {
   /** The sequence number of the batch that the network discards, or -1. */
   long withheldSequence = -1;
 
-  /** Whether the network discards every batch. */
-  boolean withholdsAll;
+  /** Selects further batches that the network discards. */
+  Predicate<BatchHeader> withheldBatches = header -> false;
 
   long nextSequence;
   private final SimulatedCluster cluster;
@@ -102,7 +104,7 @@ final class SimulatedEmitter implements Transport {
       History.SentBatch sent =
           cluster.history.batches.computeIfAbsent(id, unused -> new History.SentBatch(batch));
       nextSequence = Math.max(nextSequence, id.sequence() + 1);
-      if (withholdsAll || id.sequence() == withheldSequence) {
+      if (withheldBatches.test(batch.header()) || id.sequence() == withheldSequence) {
         return;
       }
       current.sendUpstream(

@@ -30,24 +30,13 @@ final class Workload {
   }
 
   void startRace() {
-    List<SimulatedEmitter> emitters =
-        cluster.listRunningEmitters().stream()
-            .filter(emitter -> emitter != excludedEmitter)
-            .toList();
-    startRace(emitters, emitters);
-  }
-
-  /** Starts a race whose two requests draw their services from the two lists. */
-  void startRace(List<SimulatedEmitter> firstEmitters, List<SimulatedEmitter> secondEmitters) {
     String key = "stock:" + races.size();
     String endpoint = "POST /race" + races.size();
     races.add(
         new Race(
             TraceBuilder.getResource(key).hashKey(),
             cluster.queue.getNowMicros(),
-            List.of(
-                startRequest(key, endpoint, firstEmitters),
-                startRequest(key, endpoint, secondEmitters))));
+            List.of(startRequest(key, endpoint), startRequest(key, endpoint))));
   }
 
   /** Emits a request that only reads a key of the races' pattern. */
@@ -66,7 +55,11 @@ final class Workload {
             EventKind.ENTRY, endStep(emitter, startMicros, 0), body, List.of(), List.of()));
   }
 
-  private long startRequest(String key, String endpoint, List<SimulatedEmitter> emitters) {
+  private long startRequest(String key, String endpoint) {
+    List<SimulatedEmitter> emitters =
+        cluster.listRunningEmitters().stream()
+            .filter(emitter -> emitter != excludedEmitter)
+            .toList();
     SimulatedEmitter caller = cluster.drawElement(emitters);
     SimulatedEmitter callee = cluster.drawElement(emitters);
     long callMicros = caller.readMicros();
