@@ -109,7 +109,9 @@ public final class RaceproofCli {
   /** Returns the number of replays that are waiting or running. */
   public long countQueuedReplays(String api) {
     JsonNode queue = runJsonCommand("status", "--api", api, "--json").required("replay_queue");
-    return queue.required("waiting").asLong() + queue.required("running").asLong();
+    return queue.required("waiting").asLong()
+        + queue.required("running").asLong()
+        + queue.path("deferred").asLong();
   }
 
   private static List<String> readTexts(JsonNode array) {

@@ -207,6 +207,7 @@ components:
             waiting: *count
             running: *count
             completed: *count
+            deferred: *count
             shed: *count
             slots: *count
             oldest_waiting_seconds: *count

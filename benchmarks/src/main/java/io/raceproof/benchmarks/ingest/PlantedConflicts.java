@@ -135,7 +135,7 @@ final class PlantedConflicts implements AutoCloseable {
     for (ReplayJob job = queue.leaseJob(WORKER_ID, Set.of());
         job != null;
         job = queue.leaseJob(WORKER_ID, Set.of())) {
-      Candidate candidate = job.candidate();
+      Candidate candidate = job.decodeCandidate();
       List<Event> expected = eventsByKey.get(candidate.witness().keyHash());
       if (expected != null
           && expected.stream()

@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.sandbox;
 
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Bundle;
@@ -22,7 +23,11 @@ final class BurstQueue implements ReplayQueue {
 
   BurstQueue(List<Bundle> bundles, int jobCount) {
     for (int jobId = 0; jobId < jobCount; jobId++) {
-      waitingJobs.add(new ReplayJob(jobId, bundles.get(jobId % bundles.size()).candidate(), null));
+      waitingJobs.add(
+          new ReplayJob(
+              jobId,
+              PackedCandidate.of(bundles.get(jobId % bundles.size()).candidate()).compressed(),
+              null));
       verdicts.add(new CompletableFuture<>());
     }
   }

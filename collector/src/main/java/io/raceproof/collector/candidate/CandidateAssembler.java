@@ -6,6 +6,7 @@ import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
@@ -128,7 +129,7 @@ final class CandidateAssembler {
   private void submitCandidate(Job job, Candidate candidate) {
     worker.submitTask(
         () -> {
-          platform.sink().submitCandidate(candidate);
+          platform.sink().submitCandidate(PackedCandidate.of(candidate));
           return job;
         },
         jobs::remove,

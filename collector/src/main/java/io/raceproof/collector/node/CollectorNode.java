@@ -221,7 +221,12 @@ public final class CollectorNode {
     long recoveryMicros = TimeUnit.MICROSECONDS.convert(settings.recoveryTime());
     long retainedMicros =
         peers.getMinimum(PeerMessage.Progress::neededMicros) - settings.getRetentionMicros();
-    candidates.evictBefore(retainedMicros + recoveryMicros);
+    // Witnesses expire by the seals alone, or else old ones would keep pinning the log for each
+    // other.
+    candidates.evictBefore(
+        peers.getMinimum(PeerMessage.Progress::sealedMicros)
+            - settings.getRetentionMicros()
+            + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
     // After a restart, peers that are still starting may hold the other half of a race.
     boolean recovering = scheduler.getMonotonicMicros() - startedMicros < recoveryMicros;

@@ -9,11 +9,14 @@ import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
-import java.util.Collections;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +34,7 @@ import java.util.function.LongSupplier;
  */
 public final class InMemoryController implements CollectorRegistry, CandidateSink {
   private static final long EXPIRY_MICROS = 3_000_000;
+  private static final long SLOW_ACCEPT_MICROS = 1_800_000;
 
   private final LongSupplier clockMicros;
   private final Consumer<Candidate> onCandidate;
@@ -46,6 +50,9 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   private long rosterVersion;
   private long occurrenceCount;
   private boolean accepting = true;
+  private final Set<Witness> attemptedWitnesses = new HashSet<>();
+  private volatile boolean slow;
+  private long nextAcceptMicros;
 
   public InMemoryController(LongSupplier clockMicros, Consumer<Candidate> onCandidate) {
     this.clockMicros = clockMicros;
@@ -93,7 +100,23 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   @Override
   public synchronized List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
     occurrenceCount += offers.stream().mapToLong(WitnessOffer::occurrenceCount).sum();
-    return Collections.nCopies(offers.size(), new OfferDecision(accepting, 0));
+    return offers.stream().map(offer -> new OfferDecision(acceptOffer(), 0)).toList();
+  }
+
+  private boolean acceptOffer() {
+    if (!accepting || clockMicros.getAsLong() < nextAcceptMicros) {
+      return false;
+    }
+    nextAcceptMicros = slow ? clockMicros.getAsLong() + SLOW_ACCEPT_MICROS : 0;
+    return true;
+  }
+
+  /**
+   * A slow controller accepts fewer offers than the workload makes, and always has an assembly in
+   * progress.
+   */
+  synchronized void setSlow(boolean value) {
+    slow = value;
   }
 
   synchronized long getOccurrenceCount() {
@@ -105,8 +128,12 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   }
 
   @Override
-  public void submitCandidate(Candidate candidate) {
-    onCandidate.accept(candidate);
+  public void submitCandidate(PackedCandidate candidate) throws IOException {
+    if (slow && attemptedWitnesses.add(candidate.witness())) {
+      throw new IOException("the first submission of each candidate times out");
+    }
+    onCandidate.accept(
+        CompressedJson.decodeValue(candidate.compressed().unwrap(), Candidate.class));
   }
 
   public synchronized void setDraining(String memberId, boolean draining) {

@@ -15,18 +15,17 @@ import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** One machine that runs the real {@link CollectorNode} on a simulated platform. */
 final class SimulatedCollector implements CollectorRegistry, CandidateSink {
@@ -110,7 +109,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   }
 
   @Override
-  public void submitCandidate(Candidate candidate) throws IOException {
+  public void submitCandidate(PackedCandidate candidate) throws IOException {
     callController(
         () -> {
           cluster.controller.submitCandidate(candidate);
@@ -118,11 +117,15 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
         });
   }
 
-  private <T> T callController(Supplier<T> call) throws IOException {
+  private interface ControllerCall<T> {
+    T call() throws IOException;
+  }
+
+  private <T> T callController(ControllerCall<T> request) throws IOException {
     if (!cluster.network.isReachable(host, SimulatedCluster.CONTROLLER_HOST)) {
       throw new IOException("the request was lost");
     }
-    T result = call.get();
+    T result = request.call();
     if (!cluster.network.isReachable(SimulatedCluster.CONTROLLER_HOST, host)) {
       throw new IOException("the reply was lost");
     }

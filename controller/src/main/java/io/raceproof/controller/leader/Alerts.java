@@ -68,6 +68,11 @@ final class Alerts {
               + queue.oldestWaitingSeconds()
               + " s for a replay; add sandbox workers.");
     }
+    if (queue.shed() > 0 && queue.deferred() > 0) {
+      alerts.add(
+          "%d witness classes expired without a replay, and %d are deferred; add sandbox workers."
+              .formatted(queue.shed(), queue.deferred()));
+    }
     return alerts;
   }
 }

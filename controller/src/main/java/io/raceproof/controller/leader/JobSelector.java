@@ -18,7 +18,8 @@ import java.util.Set;
  * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
  * another. Within a priority, the signature that has had the fewest replays comes first, then a job
  * whose key has no backlog of its own, then the job with the fewest cold services, then the oldest.
- * Callers hold the state's monitor.
+ * In a backlog, every second lease takes the class that appeared last instead. Callers hold the
+ * state's monitor.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =
@@ -38,9 +39,18 @@ final class JobSelector {
   /** A key with more jobs than this yields to the others. */
   private static final int KEY_BACKLOG_JOB_COUNT = 32;
 
+  /** From this many waiting jobs of one priority, a new bug would wait too long for its turn. */
+  private static final int BACKLOG_JOB_COUNT = 128;
+
+  private final UntestedClasses untested;
+  private final Map<Priority, Long> backlogLeaseCounts = new EnumMap<>(Priority.class);
   private int rotationIndex;
 
   private record RankedJob(Job job, long replayCount, long coldServiceCount) {}
+
+  JobSelector(UntestedClasses untested) {
+    this.untested = untested;
+  }
 
   Optional<Job> selectJob(
       ControllerState state, Set<Long> leasedJobIds, Set<String> warmServices, int slotCount) {
@@ -58,10 +68,17 @@ final class JobSelector {
       if (leasedJobIds.contains(job.id())) {
         runningCounts.merge(job.groupId(), 1, Integer::sum);
       } else if (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY) {
-        waiting.computeIfAbsent(job.priority(), priority -> new ArrayList<>()).add(job);
+        waiting.computeIfAbsent(job.priority(), unused -> new ArrayList<>()).add(job);
       }
     }
-    return waiting.getOrDefault(selectPriority(waiting.keySet()), List.of()).stream()
+    Priority priority = selectPriority(waiting.keySet());
+    List<Job> eligible = waiting.getOrDefault(priority, List.of());
+    if (eligible.size() >= BACKLOG_JOB_COUNT
+        && backlogLeaseCounts.merge(priority, 1L, Long::sum) % 2 == 1) {
+      return eligible.stream()
+          .max(Comparator.comparing(job -> untested.getFirstOfferTime(job.witness())));
+    }
+    return eligible.stream()
         .map(
             job ->
                 new RankedJob(

@@ -39,8 +39,9 @@ public final class LeaderServices {
     nodes = new NodeService(access);
     coverage = new CoverageTracker(access);
     collectors = new CollectorService(access, coverage);
-    leases = new LeaseService(access, nodes);
-    admission = new AdmissionService(access, nodes);
+    UntestedClasses untested = new UntestedClasses();
+    leases = new LeaseService(access, nodes, new JobSelector(untested));
+    admission = new AdmissionService(access, nodes, untested);
     reviewer = new ReportReviewer(access, nodes, coverage);
     FindingService findings = new FindingService(access, admission, configuration);
     StatusService status =
@@ -75,6 +76,7 @@ public final class LeaderServices {
   public void runMaintenance() throws IOException {
     collectors.expireCollectors();
     leases.expireLeases();
+    admission.expireOffers();
     Instant now = access.getTime();
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);

@@ -9,10 +9,8 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
-import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.json.CompressedJson;
-import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,14 +39,15 @@ final class LeaseService implements ReplayQueue {
   private final NodeService nodes;
   private final Map<Long, Lease> leases = new HashMap<>();
   private final Map<Long, Integer> expiryCounts = new HashMap<>();
-  private final JobSelector selector = new JobSelector();
+  private final JobSelector selector;
 
   /** {@code buildFingerprints} are the worker's at the start of the job. */
   private record Lease(Instant expiresAt, Map<String, Long> buildFingerprints) {}
 
-  LeaseService(StateAccess access, NodeService nodes) {
+  LeaseService(StateAccess access, NodeService nodes, JobSelector selector) {
     this.access = access;
     this.nodes = nodes;
+    this.selector = selector;
   }
 
   @Override
@@ -72,19 +71,17 @@ final class LeaseService implements ReplayQueue {
   }
 
   /**
-   * Reads the job's blobs. The result decompresses them, which does not need the state's monitor.
+   * Reads the job's blobs. The result decompresses a rerun's, which does not need the state's
+   * monitor.
    */
   private static Supplier<ReplayJob> readJob(ControllerState state, Job job) throws IOException {
     if (job.priority() != Priority.RERUN) {
       byte[] candidate = state.getBlobs().readBlob(BlobStore.Kind.CANDIDATE, job.id());
-      return () -> new ReplayJob(job.id(), CompressedJson.decodeValue(candidate, Candidate.class));
+      return () -> new ReplayJob(job.id(), Bytes.wrap(candidate), null);
     }
     Report report = state.getReports().findReport(job.groupId()).orElseThrow();
     StoredBundle stored = StoredBundle.readReport(state, report, report.toFinding());
-    return () -> {
-      Bundle bundle = stored.decodeBundle();
-      return new ReplayJob(job.id(), bundle.candidate(), bundle);
-    };
+    return () -> new ReplayJob(job.id(), stored.candidate(), stored.decodeBundle());
   }
 
   @Override

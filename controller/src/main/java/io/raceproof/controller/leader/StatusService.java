@@ -153,11 +153,13 @@ final class StatusService implements StatusSource {
   private ReplayQueueStatus describeQueue(ControllerState state) {
     Collection<Job> jobs = state.getJobs().listJobs();
     List<Job> waiting = jobs.stream().filter(job -> !sources.leases().isLeased(job)).toList();
+    UntestedClasses untested = sources.admission().getUntestedClasses();
     return new ReplayQueueStatus(
         waiting.size() + sources.admission().countReservations(),
         jobs.size() - waiting.size(),
         state.getJobs().getCompletedCount(),
-        sources.admission().getShedCount(),
+        untested.getDeferredCount(),
+        untested.getShedCount(),
         sources.nodes().countSlots(),
         waiting.isEmpty()
             ? 0

@@ -60,6 +60,7 @@ final class Replica implements Closeable {
 
   Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
+    StorageRepair.repairEmptyFiles(settings.directory());
     gate = new RecoveryGate(settings.nodeId());
     rpc = new TransportRpc(settings.voters(), transport, gate);
     stateMachine = new StateMachineAdapter(state);
@@ -104,7 +105,7 @@ final class Replica implements Closeable {
     try {
       return method == PeerMethod.GET_VOTER_STATUS
           ? Json.encodeValue(getStatus())
-          : rpc.handleRequest(server, method, request);
+          : rpc.handleRequest(division, method, request);
     } finally {
       requestPermits.release();
     }

@@ -57,7 +57,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     return Collections.unmodifiableMap(addresses);
   }
 
-  byte[] handleRequest(RaftServer server, PeerMethod method, byte[] body) throws IOException {
+  byte[] handleRequest(RaftServer.Division division, PeerMethod method, byte[] body)
+      throws IOException {
+    RaftServer server = division.getRaftServer();
     return switch (method) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
@@ -66,12 +68,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
-        gate.checkLeader(request.getLeaderTerm());
+        checkLeader(division, request.getLeaderTerm());
         yield server.appendEntries(request).toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
-        gate.checkLeader(request.getLeaderTerm());
+        checkLeader(division, request.getLeaderTerm());
         yield server.installSnapshot(request).toByteArray();
       }
       case START_ELECTION ->
@@ -79,6 +81,16 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       case GET_VOTER_STATUS ->
           throw new IllegalArgumentException(method + " is not a Ratis method");
     };
+  }
+
+  /**
+   * Ratis itself refuses a leader below the local term, and only its reply makes that leader step
+   * down.
+   */
+  private void checkLeader(RaftServer.Division division, long leaderTerm) throws IOException {
+    if (leaderTerm >= division.getInfo().getCurrentTerm()) {
+      gate.checkLeader(leaderTerm);
+    }
   }
 
   private void checkCandidate(RequestVoteRequestProto request) throws IOException {

@@ -5,7 +5,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  */
 public final class BlobStore {
   private final Path directory;
+  private final Map<Long, Integer> candidateSizes = new HashMap<>();
 
   /** Stored by ordinal. */
   public enum Kind {
@@ -29,17 +32,27 @@ public final class BlobStore {
     return Files.readAllBytes(getPath(kind, blobId));
   }
 
+  /** Returns 0 if there is no such candidate. */
+  public int getCandidateBytes(long blobId) {
+    return candidateSizes.getOrDefault(blobId, 0);
+  }
+
   void writeBlob(Kind kind, long blobId, byte[] content) throws IOException {
     Files.write(getPath(kind, blobId), content);
+    if (kind == Kind.CANDIDATE) {
+      candidateSizes.put(blobId, content.length);
+    }
   }
 
   void deleteBlobs(long blobId) throws IOException {
+    candidateSizes.remove(blobId);
     for (Kind kind : Kind.values()) {
       Files.deleteIfExists(getPath(kind, blobId));
     }
   }
 
   void deleteAll() throws IOException {
+    candidateSizes.clear();
     for (Kind kind : Kind.values()) {
       Files.createDirectories(getDirectory(kind));
       for (long blobId : listIds(kind)) {

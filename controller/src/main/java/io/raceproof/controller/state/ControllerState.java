@@ -107,8 +107,9 @@ public final class ControllerState implements ReplicatedState {
     }
   }
 
+  /** Runs without the monitor, which heartbeats need. No command is applied meanwhile. */
   @Override
-  public synchronized void writeSnapshot(OutputStream stream) throws IOException {
+  public void writeSnapshot(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     byte[] json = Json.encodeValue(tables);
     output.writeByte(FORMAT_VERSION);

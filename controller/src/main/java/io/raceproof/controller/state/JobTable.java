@@ -17,7 +17,6 @@ import java.util.TreeMap;
  */
 @Stored
 public final class JobTable {
-  public static final int MAX_JOBS = 4096;
 
   private final SortedMap<Long, Job> jobs = new TreeMap<>();
   private final SortedMap<String, List<Long>> jobIdsByGroup = new TreeMap<>();

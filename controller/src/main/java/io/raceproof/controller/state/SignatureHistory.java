@@ -7,6 +7,7 @@ import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,7 +34,7 @@ public final class SignatureHistory {
   private @Nullable String reportId;
 
   /** {@code inherited} means that replays of an earlier build refuted the same sites. */
-  record Identity(String id, Conflict conflict, Instant firstSeenAt, boolean inherited) {}
+  record Identity(String id, ConflictSummary conflict, Instant firstSeenAt, boolean inherited) {}
 
   @JsonCreator
   SignatureHistory(@JsonProperty("identity") Identity identity) {
@@ -106,7 +107,7 @@ public final class SignatureHistory {
   public Finding toFinding(List<Job> jobs) {
     FindingState state = FindingState.REFUTED;
     String reason = refutedReason;
-    Conflict conflict = identity.conflict();
+    ConflictSummary conflict = identity.conflict();
     if (jobs.stream().anyMatch(job -> findClass(job.witnessClass()).isEmpty())) {
       state = FindingState.PENDING;
       reason = "waiting for a replay";

@@ -2,6 +2,7 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
@@ -57,13 +58,13 @@ public final class SignatureTable {
                 new SignatureHistory(
                     new SignatureHistory.Identity(
                         id,
-                        new Conflict("", List.of(), List.of(), 0, 0, 0),
+                        new ConflictSummary("", List.of(), List.of(), 0, 0, 0),
                         Instant.EPOCH,
                         false)));
   }
 
   /** Stores the witness's signature if it is new, and makes it the most recent. */
-  SignatureHistory touchSignature(Witness witness, Conflict conflict) {
+  SignatureHistory touchSignature(Witness witness, ConflictSummary conflict) {
     String id = getId(witness.signature());
     SignatureHistory history = histories.remove(id);
     if (history == null) {

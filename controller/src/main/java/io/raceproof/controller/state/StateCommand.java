@@ -10,6 +10,7 @@ import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.nio.ByteBuffer;
@@ -68,10 +69,11 @@ public sealed interface StateCommand {
 
   record AddOccurrences(List<Occurrences> occurrences) implements StateCommand {}
 
-  record MarkIncomplete(Witness witness, Conflict conflict, String reason, Instant at)
+  record MarkIncomplete(Witness witness, ConflictSummary conflict, String reason, Instant at)
       implements StateCommand {}
 
-  record EnqueueCandidate(Witness witness, Conflict conflict, Bytes compressedCandidate, Instant at)
+  record EnqueueCandidate(
+      Witness witness, ConflictSummary conflict, Bytes compressedCandidate, Instant at)
       implements StateCommand {}
 
   record EnqueueReruns(List<String> reportIds, Instant at) implements StateCommand {}

@@ -5,7 +5,6 @@ import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.config.Configuration;
@@ -101,10 +100,8 @@ class FindingLifecycleTest {
   void incompleteCandidateIsNeverReplayedAndDoesNotUseUpItsClass() throws IOException {
     MissingEvidence missing =
         new MissingEvidence(MissingEvidence.Cause.MISSING_BATCH, 0xabc, 4, 6, "");
-    leader
-        .getService(CandidateSink.class)
-        .submitCandidate(
-            Samples.createCandidate(createAnomaly(1), Samples.SERVICE, "build-1", missing));
+    leader.submitCandidate(
+        Samples.createCandidate(createAnomaly(1), Samples.SERVICE, "build-1", missing));
 
     assertThat(leader.leaseJob()).isNull();
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCOMPLETE);

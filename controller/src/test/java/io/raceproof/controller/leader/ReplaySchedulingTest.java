@@ -5,7 +5,6 @@ import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
@@ -41,11 +40,11 @@ class ReplaySchedulingTest {
       }
     }
     assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
-    assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(3500 - 3072);
+    assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(3500 - 3072);
 
     leader.submitWitness(createWitness(8000, 1, Anomaly.NONE));
     assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
-    assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(3501 - 3072);
+    assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(3501 - 3072);
 
     Witness anomaly = createAnomaly(9000);
     assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
@@ -85,7 +84,7 @@ class ReplaySchedulingTest {
     assertThat(leaseWitness()).isEqualTo(small);
 
     leader.completeJob(running, REFUTED);
-    assertThat(leader.leaseJob().candidate().witness()).isEqualTo(waiting);
+    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(waiting);
 
     Witness anomaly = createAnomaly(4);
     submitLargeCandidate(anomaly);
@@ -98,9 +97,7 @@ class ReplaySchedulingTest {
             .mapToObj(index -> Samples.createCandidate(witness, "service-" + index, "build-1"))
             .flatMap(candidate -> candidate.traces().stream())
             .toList();
-    leader
-        .getService(CandidateSink.class)
-        .submitCandidate(new Candidate(witness, traces, List.of(), List.of()));
+    leader.submitCandidate(new Candidate(witness, traces, List.of(), List.of()));
   }
 
   @Test
@@ -167,11 +164,9 @@ class ReplaySchedulingTest {
   void workerGetsTheJobOfItsWarmService() throws IOException {
     leader.submitWitness(createAnomaly(1));
     Witness warm = createAnomaly(2);
-    leader
-        .getService(CandidateSink.class)
-        .submitCandidate(Samples.createCandidate(warm, "payments", "build-1"));
+    leader.submitCandidate(Samples.createCandidate(warm, "payments", "build-1"));
 
-    assertThat(leader.leaseJob("payments").candidate().witness()).isEqualTo(warm);
+    assertThat(leader.leaseJob("payments").decodeCandidate().witness()).isEqualTo(warm);
   }
 
   @Test
@@ -189,9 +184,7 @@ class ReplaySchedulingTest {
             List.of(),
             0,
             0);
-    leader
-        .getService(CandidateSink.class)
-        .submitCandidate(Samples.createCandidate(rebuilt, Samples.SERVICE, "build-2"));
+    leader.submitCandidate(Samples.createCandidate(rebuilt, Samples.SERVICE, "build-2"));
     Witness untested = createWitness(2, 1, Anomaly.NONE);
     leader.submitWitness(untested);
 
@@ -241,6 +234,6 @@ class ReplaySchedulingTest {
   }
 
   private Witness leaseWitness() throws IOException {
-    return leader.leaseJob().candidate().witness();
+    return leader.leaseJob().decodeCandidate().witness();
   }
 }

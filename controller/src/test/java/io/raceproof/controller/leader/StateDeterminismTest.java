@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Priority;
-import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Verdict;
@@ -79,14 +78,12 @@ class StateDeterminismTest {
       case 1 -> leader.reportWorker(TestLeader.WORKER, random.nextInt(2));
       case 2 -> leader.offerWitness(witness);
       case 3 ->
-          leader
-              .getService(CandidateSink.class)
-              .submitCandidate(
-                  Samples.createCandidate(
-                      witness,
-                      Samples.SERVICE,
-                      "build-2",
-                      new MissingEvidence(MissingEvidence.Cause.GAP, 1, 2, 3, "")));
+          leader.submitCandidate(
+              Samples.createCandidate(
+                  witness,
+                  Samples.SERVICE,
+                  "build-2",
+                  new MissingEvidence(MissingEvidence.Cause.GAP, 1, 2, 3, "")));
       case 4, 5 -> leader.submitWitness(witness);
       default -> {
         ReplayJob job = leader.leaseJob();

@@ -10,6 +10,7 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
@@ -20,6 +21,7 @@ import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,8 +83,11 @@ final class TestLeader implements Consensus {
   }
 
   void submitWitness(Witness witness) throws IOException {
-    getService(CandidateSink.class)
-        .submitCandidate(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+    submitCandidate(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+  }
+
+  void submitCandidate(Candidate candidate) throws IOException {
+    getService(CandidateSink.class).submitCandidate(PackedCandidate.of(candidate));
   }
 
   ReplayJob leaseJob(String... warmServices) throws IOException {

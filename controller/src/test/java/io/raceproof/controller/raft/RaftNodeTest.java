@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent, because most of the time passes in Ratis's shutdown delay. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -110,6 +112,29 @@ class RaftNodeTest {
     cluster.startNodes(id);
 
     cluster.waitForCommands(IntStream.range(0, 60), id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a b c"})
+  void recoversFromTheEmptyFilesThatAFullDiskLeaves(String idList) throws IOException {
+    String[] ids = idList.split(" ");
+    cluster.stopNodes(ids);
+    int commandCount = ids.length == 1 ? 55 : 50;
+    cluster.commitRange(50, commandCount);
+    for (String id : ids) {
+      try (Stream<Path> paths = Files.walk(directory.resolve(id))) {
+        for (Path file : paths.toList()) {
+          if (file.getFileName().toString().matches("raft-meta.*|.*\\.md5")) {
+            Files.write(file, new byte[0]);
+          }
+        }
+      }
+    }
+
+    cluster.startNodes(ids);
+    cluster.commitRange(commandCount, 60);
+
+    cluster.waitForCommands(IntStream.range(0, 60), "a", "b", "c");
   }
 
   @Test

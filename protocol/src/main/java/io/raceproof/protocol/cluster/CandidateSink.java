@@ -1,6 +1,5 @@
 package io.raceproof.protocol.cluster;
 
-import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.util.List;
 
@@ -9,6 +8,9 @@ public interface CandidateSink {
   /** Returns one decision for each offer, in order. */
   List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException;
 
-  /** Returns once a majority of controllers has stored {@code candidate}. */
-  void submitCandidate(Candidate candidate) throws IOException;
+  /**
+   * Returns once a majority of controllers has stored {@code candidate}, or the leader has shed it
+   * because the queue is full.
+   */
+  void submitCandidate(PackedCandidate candidate) throws IOException;
 }

@@ -1,16 +1,19 @@
 package io.raceproof.protocol.cluster;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A candidate leased to one sandbox worker.
  *
+ * @param compressedCandidate see {@link PackedCandidate#compressed}
  * @param bundle if not null, the job reruns this bundle on the catalog's current builds
  */
-public record ReplayJob(long jobId, Candidate candidate, @Nullable Bundle bundle) {
-  public ReplayJob(long jobId, Candidate candidate) {
-    this(jobId, candidate, null);
+public record ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
+  public Candidate decodeCandidate() {
+    return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class);
   }
 }

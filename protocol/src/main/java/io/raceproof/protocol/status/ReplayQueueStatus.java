@@ -4,7 +4,14 @@ package io.raceproof.protocol.status;
  * The replay queue.
  *
  * @param waiting queued candidates, and accepted witnesses that collectors are assembling
- * @param shed offers of untested classes that the current leader refused because the queue was full
+ * @param deferred untested classes that wait on collectors for capacity in the queue
+ * @param shed untested classes whose witnesses expired while the current leader deferred them
  */
 public record ReplayQueueStatus(
-    int waiting, int running, long completed, long shed, int slots, long oldestWaitingSeconds) {}
+    int waiting,
+    int running,
+    long completed,
+    int deferred,
+    long shed,
+    int slots,
+    long oldestWaitingSeconds) {}

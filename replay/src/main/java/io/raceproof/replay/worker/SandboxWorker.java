@@ -2,8 +2,10 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.isolation.Isolation;
 import io.raceproof.replay.sandbox.SandboxException;
 import java.io.IOException;
@@ -100,10 +102,17 @@ public final class SandboxWorker implements AutoCloseable {
         Thread.sleep(POLL_INTERVAL_MILLIS);
         continue;
       }
-      Sandbox slot = selectSlot(job);
+      Candidate candidate;
+      try {
+        candidate = job.decodeCandidate();
+      } catch (FormatException e) {
+        LOGGER.warn("cannot decode the candidate of job {}: {}", job.jobId(), e.getMessage());
+        continue;
+      }
+      Sandbox slot = selectSlot(candidate);
       idleSlots.remove(slot);
       leasedJobIds.add(job.jobId());
-      startTask(() -> runJob(job, slot));
+      startTask(() -> runJob(job, candidate, slot));
     }
   }
 
@@ -120,9 +129,9 @@ public final class SandboxWorker implements AutoCloseable {
     }
   }
 
-  private Sandbox selectSlot(ReplayJob job) {
+  private Sandbox selectSlot(Candidate candidate) {
     Set<String> services =
-        job.candidate().traces().stream()
+        candidate.traces().stream()
             .flatMap(trace -> trace.events().stream())
             .map(event -> event.origin().service())
             .collect(Collectors.toSet());
@@ -132,11 +141,12 @@ public final class SandboxWorker implements AutoCloseable {
             slot -> slot.getWarmServices().stream().filter(services::contains).count()));
   }
 
-  private void runJob(ReplayJob job, Sandbox slot) throws InterruptedException {
+  private void runJob(ReplayJob job, Candidate candidate, Sandbox slot)
+      throws InterruptedException {
     try {
       Verdict verdict =
           job.bundle() == null
-              ? slot.proveCandidate(job.candidate(), configuration.get())
+              ? slot.proveCandidate(candidate, configuration.get())
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {

@@ -91,13 +91,14 @@ final class Metrics {
     ReplayQueueStatus queue = status.replayQueue();
     addGauge("replay_jobs", "Replay jobs", queue.waiting(), "state", "waiting");
     addGauge("replay_jobs", "Replay jobs", queue.running(), "state", "running");
+    addGauge("replay_deferred", "Untested classes waiting for queue capacity", queue.deferred());
     addGauge("replay_slots", "Sandbox slots of the live workers", queue.slots());
     addGauge(
         "replay_oldest_waiting_seconds",
         "Age of the oldest waiting job",
         queue.oldestWaitingSeconds());
     addCounter("replays", "Completed replays", queue.completed());
-    addCounter("replay_shed", "Untested classes refused by a full queue", queue.shed());
+    addCounter("replay_shed", "Untested classes that expired while deferred", queue.shed());
     status.nodes().forEach(this::addNode);
   }
 

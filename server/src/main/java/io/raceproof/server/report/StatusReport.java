@@ -69,13 +69,15 @@ public final class StatusReport {
         blocks,
         "Replay queue",
         Table.of(
-            List.of("waiting", "running", "completed", "shed", "slots", "oldest waiting"),
+            List.of(
+                "waiting", "running", "completed", "deferred", "shed", "slots", "oldest waiting"),
             List.of(status.replayQueue()),
             queue ->
                 List.of(
                     queue.waiting(),
                     queue.running(),
                     queue.completed(),
+                    queue.deferred(),
                     queue.shed(),
                     queue.slots(),
                     queue.oldestWaitingSeconds() + " s")));

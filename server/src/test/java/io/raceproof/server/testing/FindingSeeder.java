@@ -1,6 +1,7 @@
 package io.raceproof.server.testing;
 
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.server.rpc.ControlClient;
@@ -31,7 +32,8 @@ public final class FindingSeeder {
   }
 
   public void addVerdict(String key, Verdict verdict) throws IOException {
-    sink.submitCandidate(SampleReports.createCandidate(signatures.incrementAndGet(), key));
+    sink.submitCandidate(
+        PackedCandidate.of(SampleReports.createCandidate(signatures.incrementAndGet(), key)));
     queue.completeJob("test", queue.leaseJob("test", Set.of()).jobId(), verdict);
   }
 }

@@ -1,4 +1,4 @@
-package io.raceproof.controller.state;
+package io.raceproof.protocol.witness;
 
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Access;
@@ -6,8 +6,6 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
-import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.witness.Witness;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,7 +20,7 @@ import java.util.stream.Stream;
  * @param buildId hash of the build digests of the conflicting accesses
  * @param processCount the number of processes in the traces
  */
-public record Conflict(
+public record ConflictSummary(
     String summary,
     List<String> resources,
     List<String> services,
@@ -31,7 +29,7 @@ public record Conflict(
     int processCount) {
   private static final int MAX_RESOURCES = 8;
 
-  public static Conflict of(Candidate candidate) {
+  public static ConflictSummary of(Candidate candidate) {
     Witness witness = candidate.witness();
     List<Event> events =
         Stream.of(witness.first(), witness.second())
@@ -73,7 +71,7 @@ public record Conflict(
         events.size() < 2
             ? 0
             : witness.signature().patternId()
-                + events.stream().mapToLong(Conflict::hashLineage).sum();
+                + events.stream().mapToLong(ConflictSummary::hashLineage).sum();
     long buildId =
         events.stream().mapToLong(event -> Hashing.hashText(event.origin().buildDigest())).sum();
     long processCount =
@@ -82,7 +80,8 @@ public record Conflict(
             .map(Event::origin)
             .distinct()
             .count();
-    return new Conflict(summary, resources, services, lineageId, buildId, (int) processCount);
+    return new ConflictSummary(
+        summary, resources, services, lineageId, buildId, (int) processCount);
   }
 
   private static long hashLineage(Event event) {

@@ -1,0 +1,32 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  @Test
+  void backlogOfDeferredWitnessesDoesNotStopRetention() {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    cluster.controller.setSlow(true);
+    simulation.startRaces();
+    cluster.queue.runFor(240 * SECOND);
+    List<History.SentBatch> oldBatches = List.copyOf(cluster.history.batches.values());
+
+    // A deferred class keeps its witnesses for 60 s.
+    cluster.queue.runFor(SimulatedCluster.SETTINGS.getRetentionMicros() + 80 * SECOND);
+
+    assertThat(cluster.history.candidates).hasSizeGreaterThan(100);
+    assertThat(
+            oldBatches.stream()
+                .filter(
+                    sent ->
+                        cluster.collectors.stream()
+                            .anyMatch(collector -> collector.hasEverSynced(sent.batch)))
+                .count())
+        .isZero();
+  }
+}

@@ -1,0 +1,117 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.leader.Reservations.Quota;
+import io.raceproof.controller.state.ClassHistory;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.JobTable;
+import io.raceproof.controller.state.Priority;
+import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * Decides which offers are assembled, and when the others are repeated. See
+ * journal/replay-scheduling.md. Callers hold the state's monitor.
+ */
+final class OfferPolicy {
+  private static final int MAX_JOBS_PER_SIGNATURE = 16;
+
+  /** How long after its first offer a class has precedence over the backlog. */
+  private static final Duration RECENT_PERIOD = Duration.ofSeconds(15);
+
+  /** Limits repeated offers to 2,000 per second, for any number of classes and collectors. */
+  private static final Duration RETRY_SPACING = Duration.ofNanos(500_000);
+
+  private static final long DEFERRED_MILLIS = 1000;
+  private static final long COUNTED_MILLIS = 2000;
+  private static final long RESAMPLE_MILLIS = 5000;
+  private static final long MAX_BACKOFF_MILLIS = 30_000;
+  private static final OfferDecision ACCEPTED = new OfferDecision(true, 100);
+
+  private final Reservations reservations;
+  private final UntestedClasses untested;
+  private Instant lastRetryAt = Instant.EPOCH;
+
+  OfferPolicy(Reservations reservations, UntestedClasses untested) {
+    this.reservations = reservations;
+    this.untested = untested;
+  }
+
+  OfferDecision decideOffer(
+      ControllerState state, WitnessOffer offer, QueueCapacity capacity, Instant now) {
+    Witness witness = offer.witness();
+    if (offer.complete()) {
+      untested.clearDeferred(witness);
+    }
+    SignatureHistory history = state.getSignatures().getHistory(witness.signature());
+    if (history.isProven(witness, state.getReports())) {
+      return deferOffer(COUNTED_MILLIS, now);
+    }
+    Optional<Witness> holder = reservations.findHolder(offer, now);
+    if (holder.isPresent()) {
+      return holder.get().equals(witness) ? ACCEPTED : deferOffer(DEFERRED_MILLIS, now);
+    }
+    if (offer.complete()) {
+      return decideReplay(state.getJobs(), history, offer, capacity, now);
+    }
+    return history.shouldShowIncomplete(witness, now)
+            && reservations.tryReserve(offer, Quota.INCOMPLETE, now)
+        ? ACCEPTED
+        : deferOffer(DEFERRED_MILLIS, now);
+  }
+
+  private OfferDecision decideReplay(
+      JobTable jobs,
+      SignatureHistory history,
+      WitnessOffer offer,
+      QueueCapacity capacity,
+      Instant now) {
+    Witness witness = offer.witness();
+    ClassHistory classHistory = history.getClassHistory(witness);
+    long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
+    if (classJobCount >= classHistory.getMaxQueuedCount()) {
+      return deferOffer(DEFERRED_MILLIS, now);
+    }
+    boolean idle = jobs.listJobs().size() + reservations.getCount() < capacity.slotCount();
+    if (classHistory.getDueMillis(idle) > now.toEpochMilli()) {
+      // The sandboxes may be idle by the earlier of the two due times.
+      long idleDelayMillis = classHistory.getDueMillis(/* idle= */ true) - now.toEpochMilli();
+      return deferOffer(
+          idleDelayMillis > 0 ? Math.min(idleDelayMillis, MAX_BACKOFF_MILLIS) : RESAMPLE_MILLIS,
+          now);
+    }
+    Priority priority = history.getPriority(witness, classJobCount > 0);
+    boolean first = priority == Priority.NEW_ANOMALY || priority == Priority.NEW_CLASS;
+    boolean recent = first && untested.recordOffer(witness, now).compareTo(RECENT_PERIOD) < 0;
+    boolean admitted =
+        capacity.canAdmit(priority, recent, reservations.getCount())
+            && jobs.listGroupJobs(history.getId()).stream()
+                    .filter(job -> job.priority() == priority)
+                    .count()
+                < MAX_JOBS_PER_SIGNATURE;
+    Quota quota =
+        recent && priority == Priority.NEW_ANOMALY ? Quota.RECENT_ANOMALY : Quota.OTHER_REPLAY;
+    if (admitted && reservations.tryReserve(offer, quota, now)) {
+      return ACCEPTED;
+    }
+    OfferDecision decision =
+        quota == Quota.RECENT_ANOMALY
+            ? new OfferDecision(false, DEFERRED_MILLIS)
+            : deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
+    if (first) {
+      untested.markDeferred(witness, now.plusMillis(decision.retryAfterMillis()));
+    }
+    return decision;
+  }
+
+  /** Gives the next offer its own time in a schedule that all collectors share. */
+  private OfferDecision deferOffer(long minDelayMillis, Instant now) {
+    lastRetryAt = (lastRetryAt.isAfter(now) ? lastRetryAt : now).plus(RETRY_SPACING);
+    return new OfferDecision(
+        false, Math.max(minDelayMillis, Duration.between(now, lastRetryAt).toMillis()));
+  }
+}

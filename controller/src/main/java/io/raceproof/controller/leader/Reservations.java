@@ -1,0 +1,113 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The accepted offers whose candidates have not arrived. One collector at a time assembles a class,
+ * and each {@link Quota} bounds the trace lookups and Raft writes of one kind of offer. Callers
+ * hold the state's monitor.
+ */
+final class Reservations {
+  /** An assembly that takes longer is waiting for a window, or its collector has failed. */
+  private static final Duration EXCLUSIVE_PERIOD = Duration.ofSeconds(5);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}. */
+  enum Quota {
+    /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
+    RECENT_ANOMALY(128),
+    OTHER_REPLAY(64),
+    /** Counts finished assemblies too, because overload makes every class incomplete at once. */
+    INCOMPLETE(128);
+
+    private final int limit;
+
+    Quota(int limit) {
+      this.limit = limit;
+    }
+  }
+
+  private record Key(Signature signature, long classId, Anomaly anomaly, boolean complete) {
+    static Key of(WitnessOffer offer) {
+      Witness witness = offer.witness();
+      return new Key(
+          witness.signature(),
+          offer.complete() ? witness.classId() : 0,
+          witness.anomaly(),
+          offer.complete());
+    }
+  }
+
+  private record Reservation(Witness witness, Instant acceptedAt) {
+    boolean isOlderThan(Duration age, Instant now) {
+      return !now.isBefore(acceptedAt.plus(age));
+    }
+  }
+
+  private final Map<Key, Reservation> reservations = new HashMap<>();
+  private final Map<Quota, Deque<Reservation>> reservationsByQuota = new EnumMap<>(Quota.class);
+
+  /** Returns the witness that has the exclusive reservation of the offer's class. */
+  Optional<Witness> findHolder(WitnessOffer offer, Instant now) {
+    return Optional.ofNullable(reservations.get(Key.of(offer)))
+        .filter(reservation -> !reservation.isOlderThan(EXCLUSIVE_PERIOD, now))
+        .map(Reservation::witness);
+  }
+
+  /** Returns false if {@code quota} is exhausted. */
+  boolean tryReserve(WitnessOffer offer, Quota quota, Instant now) {
+    Deque<Reservation> counted = getCounted(quota);
+    if (counted.size() >= quota.limit) {
+      return false;
+    }
+    Reservation reservation = new Reservation(offer.witness(), now);
+    counted.add(reservation);
+    reservations.put(Key.of(offer), reservation);
+    return true;
+  }
+
+  /** Matches by accesses, because assembly can find that a complete offer's traces are partial. */
+  void releaseWitness(Witness witness) {
+    Predicate<Reservation> matches =
+        reservation ->
+            reservation.witness().first().equals(witness.first())
+                && reservation.witness().second().equals(witness.second());
+    reservations.values().removeIf(matches);
+    getCounted(Quota.RECENT_ANOMALY).removeIf(matches);
+    getCounted(Quota.OTHER_REPLAY).removeIf(matches);
+  }
+
+  void removeExpired(Instant now) {
+    reservations.values().removeIf(reservation -> reservation.isOlderThan(TIMEOUT, now));
+    for (Deque<Reservation> counted : reservationsByQuota.values()) {
+      counted.removeIf(reservation -> reservation.isOlderThan(EXCLUSIVE_PERIOD, now));
+    }
+  }
+
+  int getCount() {
+    return reservations.size();
+  }
+
+  Set<Signature> listSignatures() {
+    return reservations.keySet().stream().map(Key::signature).collect(Collectors.toSet());
+  }
+
+  private Deque<Reservation> getCounted(Quota quota) {
+    return reservationsByQuota.computeIfAbsent(quota, unused -> new ArrayDeque<>());
+  }
+}

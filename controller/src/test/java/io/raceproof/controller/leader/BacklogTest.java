@@ -1,0 +1,119 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.status.ReplayQueueStatus;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** More anomalous classes than the replay queue holds. */
+class BacklogTest {
+  private static final int CLASS_COUNT = 5000;
+
+  private final List<WitnessOffer> offers =
+      IntStream.rangeClosed(1, CLASS_COUNT)
+          .mapToObj(signature -> new WitnessOffer(createAnomaly(signature), true, 1))
+          .toList();
+  private TestLeader leader;
+  private CandidateSink sink;
+
+  @BeforeEach
+  void startLeader(@TempDir Path directory) throws IOException {
+    leader = new TestLeader(directory);
+    sink = leader.getService(CandidateSink.class);
+  }
+
+  @Test
+  void newBugIsAcceptedAndLeasedAheadOfTheBacklog() throws IOException {
+    fillQueue();
+    assertThat(getQueue().waiting()).isEqualTo(3584);
+
+    Witness bug = createAnomaly(CLASS_COUNT + 1);
+    assertThat(leader.offerWitness(bug).accepted()).isTrue();
+    leader.submitWitness(bug);
+
+    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(bug);
+    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(offers.get(0).witness());
+  }
+
+  @Test
+  void deferredClassesAreShedWhenTheirOffersStop() throws IOException {
+    fillQueue();
+    int deferredCount = CLASS_COUNT - getQueue().waiting();
+    assertThat(getQueue().deferred()).isEqualTo(deferredCount);
+    assertThat(getQueue().shed()).isZero();
+
+    for (int second = 0; second < 120; second++) {
+      leader.offerWitness(createAnomaly(CLASS_COUNT));
+      leader.advanceSeconds(1);
+    }
+
+    assertThat(getQueue().deferred()).isEqualTo(1);
+    assertThat(getQueue().shed()).isEqualTo(deferredCount - 1);
+    assertThat(leader.getStatus().alerts())
+        .anyMatch(alert -> alert.contains("expired without a replay"));
+  }
+
+  @Test
+  void assembliesAreBoundedForAnomaliesToo() throws IOException {
+    assertThat(sink.offerWitnesses(offers)).filteredOn(OfferDecision::accepted).hasSize(128);
+  }
+
+  @Test
+  void repeatedOffersOfManyCollectorsAreLimitedTo2000PerSecond() throws IOException {
+    leader.replayWitness(createAnomaly(1), Samples.createConfirmed("cause"));
+    List<WitnessOffer> repeats =
+        IntStream.range(0, 100_000).mapToObj(index -> offers.get(0)).toList();
+
+    assertThat(
+            sink.offerWitnesses(repeats).stream()
+                .filter(decision -> decision.retryAfterMillis() < 10_000)
+                .count())
+        .isBetween(19_000L, 20_000L);
+  }
+
+  @Test
+  void largeCandidatesFillTheQueueSoonerAndAreThenShedWithoutAFailure() throws IOException {
+    Bytes traces = Bytes.wrap(new byte[PackedCandidate.MAX_COMPRESSED_BYTES]);
+    for (WitnessOffer offer : offers.subList(0, 130)) {
+      PackedCandidate small =
+          PackedCandidate.of(Samples.createCandidate(offer.witness(), Samples.SERVICE, "build-1"));
+      sink.submitCandidate(
+          new PackedCandidate(small.witness(), small.conflict(), List.of(), traces));
+      leader.log.clear();
+    }
+
+    assertThat(getQueue().waiting()).isEqualTo(128);
+    assertThat(getQueue().deferred()).isEqualTo(2);
+  }
+
+  /** Offers every class once per second, and submits the accepted ones. No job completes. */
+  private void fillQueue() throws IOException {
+    for (int second = 0; second < 45; second++) {
+      List<WitnessOffer> remaining = offers.subList(getQueue().waiting(), CLASS_COUNT);
+      List<OfferDecision> decisions = sink.offerWitnesses(remaining);
+      for (int index = 0; index < remaining.size(); index++) {
+        if (decisions.get(index).accepted()) {
+          leader.submitWitness(remaining.get(index).witness());
+        }
+      }
+      leader.advanceSeconds(1);
+    }
+  }
+
+  private ReplayQueueStatus getQueue() throws IOException {
+    return leader.getStatus().replayQueue();
+  }
+}
