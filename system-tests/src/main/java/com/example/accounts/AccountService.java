@@ -2,6 +2,7 @@ package com.example.accounts;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.raceproof.faulttest.load.UninstrumentedSleep;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
@@ -53,6 +54,7 @@ public final class AccountService {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      exchange.getRequestBody().readAllBytes();
       String[] segments = exchange.getRequestURI().getPath().split("/", -1);
       String key = formatKey(segments[1]);
       long balance =
@@ -69,20 +71,25 @@ public final class AccountService {
 
   private long depositByRewrite(String key, long amount) throws IOException {
     long balance = readBalance(key) + amount;
-    simulateProcessing();
+    simulateProcessing(key);
     redis.set(key, Long.toString(balance));
     return balance;
   }
 
   private long depositByIncrement(String key, long amount) throws IOException {
     long balance = readBalance(key);
-    simulateProcessing();
+    simulateProcessing(key);
     return balance < 0 ? balance : redis.incrBy(key, amount);
   }
 
-  private static void simulateProcessing() throws InterruptedIOException {
+  /** Half of the keys sleep in code that the agent rewrites, and half in code that it does not. */
+  private static void simulateProcessing(String key) throws InterruptedIOException {
     try {
-      Thread.sleep(PROCESSING_MILLIS);
+      if (key.hashCode() % 2 == 0) {
+        Thread.sleep(PROCESSING_MILLIS);
+      } else {
+        UninstrumentedSleep.sleepMillis(PROCESSING_MILLIS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the deposit was interrupted");

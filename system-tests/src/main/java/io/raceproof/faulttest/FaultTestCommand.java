@@ -4,17 +4,23 @@ import io.raceproof.faulttest.check.PromiseChecker;
 import io.raceproof.faulttest.check.Summary;
 import io.raceproof.faulttest.check.Violation;
 import io.raceproof.faulttest.cluster.Endpoints;
+import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.cluster.TestCluster;
 import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.RaceDriver;
+import io.raceproof.faulttest.scenario.Churn;
 import io.raceproof.faulttest.scenario.Deployment;
 import io.raceproof.faulttest.scenario.DestroyedCollector;
 import io.raceproof.faulttest.scenario.FaultKind;
 import io.raceproof.faulttest.scenario.Overload;
 import io.raceproof.faulttest.scenario.Progress;
 import io.raceproof.faulttest.scenario.RandomFaults;
+import io.raceproof.faulttest.scenario.ReportRerunner;
 import io.raceproof.faulttest.scenario.Scenario;
+import io.raceproof.faulttest.scenario.SkewedClocks;
+import io.raceproof.faulttest.scenario.Upgrade;
 import io.raceproof.faulttest.scenario.WithheldBatches;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
@@ -54,7 +60,11 @@ public final class FaultTestCommand implements Callable<Integer> {
     RANDOM,
     DESTROY,
     WITHHOLD,
-    OVERLOAD
+    OVERLOAD,
+    CHURN,
+    CLOCKS,
+    UPGRADE,
+    OFFLINE_UPGRADE
   }
 
   @Option(names = "--seconds", paramLabel = "S", description = "How long faults are injected.")
@@ -76,6 +86,19 @@ public final class FaultTestCommand implements Callable<Integer> {
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
       description = "Limits the random scenario to some of ${COMPLETION-CANDIDATES}.")
   List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--overlap",
+      paramLabel = "N",
+      description = "How many random faults are active at once, from 1 to 3.")
+  int overlap = 1;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIR",
+      description =
+          "The built checkout or unpacked archive from which the upgrade scenarios start.")
+  @Nullable Path oldReleaseDirectory;
 
   @Option(names = "--collectors", paramLabel = "N", description = "From 3 to 32.")
   int collectorCount = 3;
@@ -176,6 +199,19 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--collectors must be from 3 to 32, but is " + collectorCount);
     }
+    if (overlap < 1 || overlap > 3) {
+      throw new IllegalArgumentException("--overlap must be from 1 to 3, but is " + overlap);
+    }
+    boolean upgrade =
+        scenarioName == ScenarioName.UPGRADE || scenarioName == ScenarioName.OFFLINE_UPGRADE;
+    if (upgrade != (oldReleaseDirectory != null)) {
+      throw new IllegalArgumentException(
+          "--upgrade-from and an upgrade scenario must be given together");
+    }
+    if (!Files.isExecutable(getInitialRelease().getScript())) {
+      throw new IllegalArgumentException(
+          "--upgrade-from " + oldReleaseDirectory + " has no bin/raceproof");
+    }
     if (hosts.isEmpty() != (credentialsDirectory == null)) {
       throw new IllegalArgumentException("--hosts and --credentials must be given together");
     }
@@ -197,18 +233,24 @@ public final class FaultTestCommand implements Callable<Integer> {
             collectorCount,
             Stream.concat(nodeOptions.stream(), Stream.of("--config=" + configurationFile))
                 .toList())) {
+      cluster.listNodes().forEach(node -> node.setRelease(getInitialRelease()));
       if (!cluster.superviseUntilReady(Duration.ofMinutes(3))) {
         throw new IOException("the cluster did not start; see its logs in " + directory);
       }
       try (Clients clients = Clients.connectTo(cluster.getEndpoints(), seed);
-          RaceDriver races =
-              new RaceDriver(directory, clients.proxy().listAddresses(), clients.recorder())) {
+          RaceDriver races = new RaceDriver(directory, clients, getInitialRelease())) {
         Random random = new Random(Hashing.combineHashes(seed, seed + 1));
-        clients.startTraffic(RaceDriver.INSTANCE_COUNT, eventsPerSecond);
+        Scenario scenario = createScenario();
+        clients.load().setRate(eventsPerSecond);
+        if (!scenario.startsSyntheticLoad()) {
+          clients.startTraffic(RaceDriver.INSTANCE_COUNT);
+        }
+        ReportRerunner reports = new ReportRerunner(clients, configurationFile);
         scenarioViolations.addAll(
-            createScenario().runScenario(new Deployment(cluster, clients, races, random)));
+            scenario.runScenario(new Deployment(cluster, clients, races, reports, random)));
         awaitSettling(clients);
-        new ReportRerunner(clients, configurationFile).rerunReports(random);
+        reports.rerunReports(random);
+        PlantedSecrets.findLeakingLogs(directory).forEach(clients.recorder()::addLeak);
         return clients.recorder().takeSnapshot();
       }
     }
@@ -216,7 +258,8 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   private History recordRemoteCluster(Credentials credentials) throws IOException {
     try (Clients clients = Clients.connectTo(new Endpoints(hosts, credentials), seed)) {
-      clients.startTraffic(0, eventsPerSecond);
+      clients.load().setRate(eventsPerSecond);
+      clients.startTraffic(0);
       Progress.printLine("sending load for " + seconds + " s");
       Polling.sleepMillis(1000L * seconds);
       awaitSettling(clients);
@@ -224,9 +267,19 @@ public final class FaultTestCommand implements Callable<Integer> {
     }
   }
 
+  private Release getInitialRelease() {
+    return oldReleaseDirectory == null
+        ? Release.getCurrent()
+        : new Release(oldReleaseDirectory.toAbsolutePath());
+  }
+
   private Scenario createScenario() {
     return switch (scenarioName) {
-      case RANDOM -> new RandomFaults(faultKinds, Duration.ofSeconds(seconds));
+      case RANDOM -> new RandomFaults(faultKinds, overlap, Duration.ofSeconds(seconds));
+      case CHURN -> new Churn(Duration.ofSeconds(seconds));
+      case CLOCKS -> new SkewedClocks();
+      case UPGRADE -> new Upgrade(true);
+      case OFFLINE_UPGRADE -> new Upgrade(false);
       case DESTROY -> new DestroyedCollector();
       case WITHHOLD -> new WithheldBatches();
       case OVERLOAD -> new Overload(Duration.ofSeconds(seconds));

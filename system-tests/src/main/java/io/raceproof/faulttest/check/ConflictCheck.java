@@ -27,6 +27,9 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
             .flatMap(finding -> ConflictKeys.findKey(finding).stream())
             .collect(Collectors.toSet());
     for (History.Conflict conflict : index.getHistory().conflicts()) {
+      if (conflict.interrupted()) {
+        continue;
+      }
       List<Finding> findings =
           index.listObservations(conflict).stream().map(History.Observation::finding).toList();
       if (conflict.kind() != History.Conflict.Kind.RACY && index.isIncomplete(conflict)) {
@@ -127,10 +130,7 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
   private Stream<History.SentBatch> streamNamedBatches(MatchResult range) {
     long firstSequence = Long.parseLong(range.group(2));
     long lastSequence = range.group(3) == null ? Long.MAX_VALUE : Long.parseLong(range.group(3));
-    return index
-        .getBatchesByEmitter()
-        .getOrDefault(Long.parseUnsignedLong(range.group(1), 16), List.of())
-        .stream()
+    return index.listBatches(Long.parseUnsignedLong(range.group(1), 16)).stream()
         .filter(
             batch ->
                 batch.header().id().sequence() >= firstSequence

@@ -4,19 +4,16 @@ import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.protocol.batch.Gap;
-import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.status.EmitterStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Answers what became of each conflict's events, from the clients' record alone. Immutable. */
@@ -27,27 +24,25 @@ public final class HistoryIndex {
   private static final long TOLERANCE_MICROS = Micros.SECOND;
 
   private final History history;
-  private final Map<Long, List<History.SentBatch>> batchesByEmitter;
+  private final Map<Long, EmitterHistory> emitters;
   private final Map<String, List<SentAccess>> accessesByKey = new HashMap<>();
   private final Map<String, List<History.Observation>> observationsByKey = new HashMap<>();
   private final List<Gap> gaps;
 
-  /** For each emitter and seal, when the last batch up to that seal was acknowledged. */
-  private final List<NavigableMap<Long, Long>> sealAcknowledgements = new ArrayList<>();
-
-  /** One access of a conflict, and its batch. */
-  record SentAccess(long startMicros, History.SentBatch batch) {
-    boolean isLate() {
-      return batch.forwardedMicros() > getWindowDeadline(startMicros) + TOLERANCE_MICROS;
-    }
-  }
+  /** One access of a conflict, its batch, and whether that reached no collector by the deadline. */
+  record SentAccess(long startMicros, History.SentBatch batch, boolean isLate) {}
 
   public HistoryIndex(History history) {
     this.history = history;
-    batchesByEmitter =
+    emitters =
         history.batches().stream()
             .sorted(Comparator.comparingLong(batch -> batch.header().id().sequence()))
-            .collect(Collectors.groupingBy(batch -> batch.origin().emitterId()));
+            .collect(
+                Collectors.groupingBy(
+                    batch -> batch.origin().emitterId(),
+                    Collectors.collectingAndThen(
+                        Collectors.toList(),
+                        batches -> new EmitterHistory(batches, history.lifetimes()))));
     gaps = history.batches().stream().flatMap(batch -> batch.header().gaps().stream()).toList();
     history
         .batches()
@@ -59,7 +54,7 @@ public final class HistoryIndex {
                         access ->
                             accessesByKey
                                 .computeIfAbsent(access.key(), unused -> new ArrayList<>())
-                                .add(new SentAccess(access.startMicros(), batch))));
+                                .add(createAccess(access.startMicros(), batch))));
     history
         .observations()
         .forEach(
@@ -70,27 +65,19 @@ public final class HistoryIndex {
                             observationsByKey
                                 .computeIfAbsent(key, unused -> new ArrayList<>())
                                 .add(observation)));
-    for (List<History.SentBatch> batches : batchesByEmitter.values()) {
-      NavigableMap<Long, Long> acknowledgements = new TreeMap<>();
-      long latestMicros = 0;
-      for (int sequence = 0;
-          sequence < batches.size() && batches.get(sequence).header().id().sequence() == sequence;
-          sequence++) {
-        Seal seal = batches.get(sequence).header().seal();
-        latestMicros = Math.max(latestMicros, batches.get(sequence).acknowledgedMicros());
-        acknowledgements.putIfAbsent(
-            seal.last() ? Long.MAX_VALUE : seal.throughMicros(), latestMicros);
-      }
-      sealAcknowledgements.add(acknowledgements);
-    }
   }
 
   History getHistory() {
     return history;
   }
 
-  Map<Long, List<History.SentBatch>> getBatchesByEmitter() {
-    return batchesByEmitter;
+  Collection<EmitterHistory> listEmitters() {
+    return emitters.values();
+  }
+
+  List<History.SentBatch> listBatches(long emitterId) {
+    EmitterHistory emitter = emitters.get(emitterId);
+    return emitter == null ? List.of() : emitter.getBatches();
   }
 
   /**
@@ -98,25 +85,24 @@ public final class HistoryIndex {
    * gaps.
    */
   public boolean isTimely(History.Conflict conflict) {
-    long fromMicros = conflict.startMicros() - 2 * Micros.SECOND;
-    long throughMicros = conflict.endMicros() + 2 * Micros.SECOND;
+    long errorMicros = getClockErrorMicros(conflict.startMicros());
+    long fromMicros = conflict.startMicros() - 2 * Micros.SECOND - 2 * errorMicros;
+    long throughMicros = conflict.endMicros() + 2 * Micros.SECOND + 2 * errorMicros;
+    long deadlineMicros =
+        getWindowDeadline(conflict.startMicros() - errorMicros) - TOLERANCE_MICROS - errorMicros;
     return gaps.stream()
             .noneMatch(gap -> gap.startMicros() <= throughMicros && gap.endMicros() >= fromMicros)
-        && sealAcknowledgements.stream()
-            .map(acknowledgements -> acknowledgements.ceilingEntry(throughMicros))
-            .allMatch(
-                seal ->
-                    seal != null
-                        && seal.getValue()
-                            <= getWindowDeadline(conflict.startMicros()) - TOLERANCE_MICROS);
+        && emitters.values().stream()
+            .allMatch(emitter -> emitter.wasSealedBy(fromMicros, throughMicros, deadlineMicros));
   }
 
   List<SentAccess> listAccesses(History.Conflict conflict) {
+    long marginMicros = TOLERANCE_MICROS + getClockErrorMicros(conflict.startMicros());
     return accessesByKey.getOrDefault(conflict.key(), List.of()).stream()
         .filter(
             access ->
-                access.startMicros >= conflict.startMicros() - TOLERANCE_MICROS
-                    && access.startMicros <= conflict.endMicros() + TOLERANCE_MICROS)
+                access.startMicros >= conflict.startMicros() - marginMicros
+                    && access.startMicros <= conflict.endMicros() + marginMicros)
         .toList();
   }
 
@@ -165,10 +151,7 @@ public final class HistoryIndex {
     return "batch "
         + batch.header().id().sequence()
         + " of "
-        + batch.origin().instanceId()
-        + " ("
-        + EmitterStatus.formatId(batch.origin().emitterId())
-        + ")";
+        + EmitterHistory.describeOrigin(batch.origin());
   }
 
   /** Names a time, and the latest fault that had started shortly after it. */
@@ -186,6 +169,27 @@ public final class HistoryIndex {
                         fault.kind(),
                         fault.detail()))
             .orElse("");
+  }
+
+  private SentAccess createAccess(long startMicros, History.SentBatch batch) {
+    long deadlineMicros =
+        getWindowDeadline(startMicros) + TOLERANCE_MICROS + getClockErrorMicros(startMicros);
+    return new SentAccess(startMicros, batch, batch.forwardedMicros() > deadlineMicros);
+  }
+
+  /**
+   * Returns how far any collector's clock was from the test's between {@code micros} and the
+   * deadline of its window. The clocks of emitters do not count, because emitters must correct
+   * them.
+   */
+  private long getClockErrorMicros(long micros) {
+    return history.clockErrors().stream()
+        .filter(
+            error ->
+                error.startMicros() <= getWindowDeadline(micros) && micros <= error.endMicros())
+        .mapToLong(History.ClockError::errorMicros)
+        .max()
+        .orElse(0);
   }
 
   private static long getWindowDeadline(long micros) {

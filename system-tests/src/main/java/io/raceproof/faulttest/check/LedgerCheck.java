@@ -3,18 +3,15 @@ package io.raceproof.faulttest.check;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.protocol.batch.Gap;
-import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Compares the cluster's ledger and windows with the clients' own counts. */
 record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
@@ -22,58 +19,18 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
   void checkSamples() {
     for (History.StatusSample sample : index.getHistory().statusSamples()) {
       checkBalance("the cluster", sample.events(), index.getHistory().batches(), sample);
-      index
-          .getBatchesByEmitter()
-          .forEach(
-              (emitterId, batches) ->
-                  findCounts(sample, emitterId)
-                      .ifPresent(
-                          counts ->
-                              checkBalance(
-                                  batches.get(0).origin().instanceId(), counts, batches, sample)));
+      for (EmitterHistory emitter : index.listEmitters()) {
+        emitter
+            .findSample(sample)
+            .ifPresent(
+                counts ->
+                    checkBalance(
+                        emitter.getOrigin().instanceId(),
+                        counts.events(),
+                        emitter.getBatches(),
+                        sample));
+      }
     }
-  }
-
-  /** Requires the last sample to equal the clients' counts. */
-  void checkTotals() {
-    List<History.StatusSample> samples = index.getHistory().statusSamples();
-    index
-        .getBatchesByEmitter()
-        .forEach(
-            (emitterId, batches) -> {
-              long sent = batches.stream().mapToLong(History.SentBatch::countEvents).sum();
-              long lost = streamGaps(batches).mapToLong(Gap::eventCount).sum();
-              long sampledOut =
-                  streamGaps(batches)
-                      .filter(gap -> gap.cause() == Gap.Cause.SAMPLED_OUT)
-                      .mapToLong(Gap::eventCount)
-                      .sum();
-              EventCounts actual =
-                  samples.stream()
-                      .skip(Math.max(0, samples.size() - 1))
-                      .flatMap(sample -> findCounts(sample, emitterId).stream())
-                      .findFirst()
-                      .orElse(EventCounts.ZERO);
-              EventCounts expected =
-                  new EventCounts(
-                      sent + lost,
-                      0,
-                      sent,
-                      0,
-                      sent,
-                      actual.refused(),
-                      sampledOut,
-                      lost - sampledOut);
-              if (!actual.equals(expected)) {
-                violations.accept(
-                    Violation.Rule.LEDGER_MATCHES_CLIENTS.createViolation(
-                        batches.get(0).origin().instanceId()
-                            + " ends with "
-                            + actual.toMap()
-                            + "; expected "
-                            + expected.toMap()));
-              }
-            });
   }
 
   /**
@@ -85,9 +42,9 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
         .collect(Collectors.groupingBy(History.Emission::emitterId))
         .forEach(
             (emitterId, emissions) -> {
-              List<History.SentBatch> batches =
-                  index.getBatchesByEmitter().getOrDefault(emitterId, List.of());
-              List<Gap> gaps = streamGaps(batches).toList();
+              List<History.SentBatch> batches = index.listBatches(emitterId);
+              List<Gap> gaps =
+                  batches.stream().flatMap(batch -> batch.header().gaps().stream()).toList();
               Map<Long, Long> unsentCounts = new TreeMap<>();
               emissions.forEach(
                   emission ->
@@ -132,25 +89,15 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
 
   /** Requires that no second with a late access was ever shown as complete in all partitions. */
   void checkWindows() {
-    List<CollectorStatus.WindowSecond> seconds =
-        index.getHistory().statusSamples().stream()
-            .flatMap(sample -> sample.windows().stream())
-            .toList();
-    int partitionCount =
-        index.getHistory().statusSamples().stream()
-            .mapToInt(History.StatusSample::partitionCount)
-            .max()
-            .orElse(0);
-    Set<Long> completeSeconds =
-        seconds.stream()
-            .filter(second -> second.incomplete() == 0 && second.complete() >= partitionCount)
-            .map(CollectorStatus.WindowSecond::epochSecond)
-            .collect(Collectors.toCollection(HashSet::new));
+    WindowTimeline windows = new WindowTimeline(index.getHistory().statusSamples());
+    Set<Long> reportedSeconds = new HashSet<>();
     index.getHistory().conflicts().stream()
         .flatMap(conflict -> index.listAccesses(conflict).stream())
         .filter(
             access ->
-                access.isLate() && completeSeconds.remove(access.startMicros() / Micros.SECOND))
+                access.isLate()
+                    && windows.wasEverComplete(access.startMicros() / Micros.SECOND)
+                    && reportedSeconds.add(access.startMicros() / Micros.SECOND))
         .forEach(
             access ->
                 violations.accept(
@@ -196,13 +143,5 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
                   + forwardedCount
                   + " forwarded"));
     }
-  }
-
-  private static Optional<EventCounts> findCounts(History.StatusSample sample, long emitterId) {
-    return Optional.ofNullable(sample.eventsByEmitter().get(EmitterStatus.formatId(emitterId)));
-  }
-
-  private static Stream<Gap> streamGaps(List<History.SentBatch> batches) {
-    return batches.stream().flatMap(batch -> batch.header().gaps().stream());
   }
 }

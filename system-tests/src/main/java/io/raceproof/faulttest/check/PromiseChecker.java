@@ -26,7 +26,9 @@ public final class PromiseChecker {
     new ConflictCheck(index, violations::add).checkConflicts();
     LedgerCheck ledger = new LedgerCheck(index, violations::add);
     ledger.checkSamples();
-    ledger.checkTotals();
+    index
+        .listEmitters()
+        .forEach(emitter -> new EmitterCheck(index, emitter, violations::add).checkEmitter());
     ledger.checkLosses();
     ledger.checkWindows();
     history.copyCounts().stream()
@@ -38,7 +40,14 @@ public final class PromiseChecker {
                         count.batch()
                             + " was acknowledged, and on "
                             + count.diskCount()
-                            + " disks after a power loss")));
+                            + " disks after a power loss or a drain")));
+    history
+        .leaks()
+        .forEach(
+            location ->
+                violations.add(
+                    Violation.Rule.SECRETS_ARE_REDACTED.createViolation(
+                        location + " holds a planted secret")));
     violations.sort(Comparator.comparing(Violation::rule));
     return violations;
   }
@@ -56,7 +65,7 @@ public final class PromiseChecker {
                             + " "
                             + fault.detail())));
     history.requests().stream()
-        .filter(request -> request.status() != 200)
+        .filter(request -> request.status() != 200 && wasServedThroughout(request, history))
         .forEach(
             request ->
                 violations.accept(
@@ -70,13 +79,25 @@ public final class PromiseChecker {
       violations.accept(
           Violation.Rule.BATCHES_ARE_ACKNOWLEDGED.createViolation("no emitter could send a batch"));
     }
-    history.batches().stream()
+    index.listEmitters().stream()
+        .filter(emitter -> !emitter.endedUnsealed())
+        .flatMap(emitter -> emitter.getBatches().stream())
         .filter(batch -> !batch.isAcknowledged() && batch.countEvents() > 0)
         .forEach(
             batch ->
                 violations.accept(
                     Violation.Rule.BATCHES_ARE_ACKNOWLEDGED.createViolation(
                         HistoryIndex.describeBatch(batch) + " was never acknowledged")));
+  }
+
+  /** Whether the request's instance was ready before it, and got no signal to end during it. */
+  private static boolean wasServedThroughout(History.Request request, History history) {
+    return history.lifetimes().stream()
+        .anyMatch(
+            lifetime ->
+                lifetime.instanceId().equals(request.instanceId())
+                    && lifetime.readyMicros() <= request.startMicros()
+                    && request.endMicros() < lifetime.signalMicros());
   }
 
   private static void checkReports(History history, Consumer<Violation> violations) {
@@ -99,7 +120,7 @@ public final class PromiseChecker {
       if (finding.state() != FindingState.CONFIRMED || !seenIds.add(finding.id())) {
         continue;
       }
-      if (finding.resources().stream().noneMatch(racyKeys::contains)) {
+      if (finding.resources().isEmpty() || !racyKeys.containsAll(finding.resources())) {
         violations.accept(
             Violation.Rule.ONLY_PROVEN_RACES_ARE_REPORTED.createViolation(
                 finding.id() + " reports " + finding.resources() + ": " + finding.summary()));

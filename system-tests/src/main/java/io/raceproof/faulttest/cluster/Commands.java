@@ -1,6 +1,5 @@
 package io.raceproof.faulttest.cluster;
 
-import io.raceproof.server.local.Installation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,14 +11,15 @@ import java.util.stream.Stream;
 public final class Commands {
   private Commands() {}
 
-  /** Runs a program to its end, and throws with its output unless it succeeds. */
-  static void runProgram(Object... words) throws IOException {
+  /** Returns the output of a program that succeeds, and otherwise throws with it. */
+  static String runProgram(Object... words) throws IOException {
     ProcessBuilder builder = buildProcess(words);
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (awaitExit(process) != 0) {
       throw new IOException(builder.command() + " failed: " + output.strip());
     }
+    return output.strip();
   }
 
   /** Each element of {@code words} is one argument or a collection of them. */
@@ -48,9 +48,5 @@ public final class Commands {
   /** Sends SIGKILL, and returns once the process is gone. */
   public static void killProcess(Process process) {
     awaitExit(process.destroyForcibly());
-  }
-
-  public static Path getRaceproofScript() {
-    return Installation.getCurrent().root().resolve("bin/raceproof");
   }
 }

@@ -1,8 +1,6 @@
 package io.raceproof.faulttest.cluster;
 
-import io.raceproof.faulttest.disk.NodeDisk;
 import io.raceproof.protocol.io.Directories;
-import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.rpc.Polling;
 import io.raceproof.server.security.CredentialsGenerator;
@@ -17,43 +15,44 @@ import java.util.stream.Stream;
 
 /**
  * Collectors, of which the first three are also controllers, and one sandbox worker, with TLS and
- * default settings. Confined to the thread that injects faults.
+ * default settings. One more collector, the spare, runs only while a fault adds it. Confined to the
+ * thread that injects faults.
  */
 public final class TestCluster implements AutoCloseable {
-  private static final int CONTROLLER_COUNT = 3;
+  public static final int CONTROLLER_COUNT = 3;
+  public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final VirtualNetwork network = new VirtualNetwork();
+  private final List<String> commonOptions;
   private final List<NodeProcess> collectors = new ArrayList<>();
   private final NodeProcess sandbox;
+  private final NodeProcess spare;
   private final Endpoints endpoints;
   private final NodeClient client;
 
-  /** Starts the nodes, each with the further {@code nodeOptions}, without waiting for them. */
+  /** Creates the nodes, each with the further {@code nodeOptions}, but does not start them. */
   public TestCluster(Path directory, int collectorCount, List<String> nodeOptions)
       throws IOException {
     this.directory = directory;
     List<String> hosts =
-        IntStream.rangeClosed(0, collectorCount).mapToObj(VirtualNetwork::getHostAddress).toList();
+        IntStream.range(0, collectorCount + 2).mapToObj(VirtualNetwork::getHostAddress).toList();
     endpoints =
         new Endpoints(
             hosts.subList(0, collectorCount),
             CredentialsGenerator.createCredentials(directory.resolve("credentials"), hosts));
     client = new NodeClient(endpoints.credentials(), TokenKind.READER);
-    List<String> options = new ArrayList<>(nodeOptions);
-    options.add("--credentials=" + endpoints.credentials().directory());
-    IntStream.range(0, CONTROLLER_COUNT)
-        .forEach(index -> options.add("--controllers=collector-" + index + "=" + hosts.get(index)));
-    for (int index = 0; index < collectorCount; index++) {
-      collectors.add(
-          startNode(
-              index,
-              "collector-" + index,
-              index < CONTROLLER_COUNT ? "collector,controller" : "collector",
-              options));
+    commonOptions = new ArrayList<>(nodeOptions);
+    commonOptions.add("--credentials=" + endpoints.credentials().directory());
+    for (int index = 0; index < CONTROLLER_COUNT; index++) {
+      commonOptions.add("--controllers=collector-" + index + "=" + hosts.get(index));
     }
-    options.add("--sandbox-slots=2");
-    sandbox = startNode(collectorCount, "sandbox", "sandbox", options);
+    for (int index = 0; index < collectorCount; index++) {
+      String roles = index < CONTROLLER_COUNT ? "collector,controller" : "collector";
+      collectors.add(createNode(index, "collector-" + index, "--roles=" + roles));
+    }
+    sandbox = createNode(collectorCount, "sandbox", "--roles=sandbox", "--sandbox-slots=2");
+    spare = createNode(collectorCount + 1, "spare", "--roles=collector");
   }
 
   public Endpoints getEndpoints() {
@@ -72,6 +71,11 @@ public final class TestCluster implements AutoCloseable {
     return sandbox;
   }
 
+  public NodeProcess getSpare() {
+    return spare;
+  }
+
+  /** Omits the spare. */
   public List<NodeProcess> listNodes() {
     return Stream.concat(collectors.stream(), Stream.of(sandbox)).toList();
   }
@@ -82,10 +86,28 @@ public final class TestCluster implements AutoCloseable {
         timeout,
         () -> {
           for (NodeProcess node : listNodes()) {
-            node.restartIfStopped();
+            node.startIfStopped();
           }
           return listNodes().stream().allMatch(this::isReady);
         });
+  }
+
+  /** Restarts one node at a time, and returns whether the cluster became ready after each. */
+  public boolean restartInTurn(List<NodeProcess> nodes) throws IOException {
+    for (NodeProcess node : nodes) {
+      node.terminateProcess();
+      if (!superviseUntilReady(RECOVERY_TIMEOUT)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Drops the controllers' traffic to each other, but not the collectors'. */
+  public void partitionControllers() throws IOException {
+    for (NodeProcess source : collectors.subList(0, CONTROLLER_COUNT)) {
+      network.dropApiConnections(source.getAddress());
+    }
   }
 
   public boolean isReady(NodeProcess node) {
@@ -99,48 +121,38 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code raceproof nodes VERB} on {@code node}, repeats it after a failure as an operator
+   * does, and returns whether it succeeded within the recovery timeout. Thread-safe.
+   */
+  public boolean runNodesCommand(String verb, NodeProcess node) throws IOException {
+    ProcessBuilder builder =
+        Commands.buildProcess(
+            Release.getCurrent().getScript(),
+            List.of("nodes", verb, node.getId()),
+            "--credentials=" + endpoints.credentials().directory(),
+            "--api=" + String.join(",", endpoints.collectorHosts()));
+    return Polling.waitUntil(
+        RECOVERY_TIMEOUT,
+        () ->
+            Commands.awaitExit(Commands.startProcess(builder, directory.resolve("operator.log")))
+                == 0);
+  }
+
   @Override
   public void close() throws IOException {
-    for (NodeProcess node : listNodes()) {
+    for (NodeProcess node : Stream.concat(listNodes().stream(), Stream.of(spare)).toList()) {
       node.killProcess();
       Commands.runProgram("umount", "--lazy", node.getDisk().getDataDirectory());
       Directories.deleteTree(node.getDisk().root());
     }
   }
 
-  private NodeProcess startNode(int index, String id, String roles, List<String> options)
-      throws IOException {
-    String address = VirtualNetwork.getHostAddress(index);
-    NodeDisk disk = new NodeDisk(directory.resolve(id));
-    ProcessBuilder builder =
-        Commands.buildProcess(
-            "nsenter",
-            "--net",
-            "--target",
-            network.addHost(index),
-            Commands.getRaceproofScript(),
-            "node",
-            "--roles",
-            roles,
-            "--id",
-            id,
-            "--host",
-            address,
-            "--data-dir",
-            disk.getDataDirectory(),
-            options);
-    builder.environment().put("RACEPROOF_HOME", directory.toString());
-    builder
-        .environment()
-        .merge(
-            "RACEPROOF_JAVA_OPTS",
-            "-Xmx1g -XX:-UsePerfData -XX:+UseSerialGC --add-opens=java.base/java.io=ALL-UNNAMED -javaagent:"
-                + Installation.getCurrent()
-                    .root()
-                    .resolve("system-tests/target/raceproof-system-tests.jar")
-                + "="
-                + disk.root(),
-            (inherited, own) -> own + " " + inherited);
-    return new NodeProcess(id, address, disk, builder);
+  private NodeProcess createNode(int index, String id, String... options) throws IOException {
+    return new NodeProcess(
+        id,
+        network.addHost(index),
+        directory,
+        Stream.concat(Stream.of(options), commonOptions.stream()).toList());
   }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gives each node a network namespace, and routes between them in the test's own private namespace,
@@ -14,7 +16,14 @@ public final class VirtualNetwork {
   /** The address of the test's clients. */
   public static final String CLIENT_ADDRESS = "10.99.0.1";
 
-  private final List<List<String>> activeRules = new ArrayList<>();
+  private final Set<List<String>> activeRules = new HashSet<>();
+
+  /** A network namespace, and the process that holds it. */
+  record Host(String address, long holderPid) {
+    List<Object> getCommandPrefix() {
+      return List.of("nsenter", "--net", "--target", holderPid);
+    }
+  }
 
   VirtualNetwork() throws IOException {
     if (ProcessHandle.current().pid() != 1) {
@@ -30,8 +39,7 @@ public final class VirtualNetwork {
     return getSubnetPrefix(index) + "2";
   }
 
-  /** Creates a host, and returns the id of the process that holds its namespace. */
-  long addHost(int index) throws IOException {
+  Host addHost(int index) throws IOException {
     Process holder =
         Commands.buildProcess("unshare", "--net", "sh", "-c", "echo; exec sleep infinity").start();
     if (holder.getInputStream().read() != '\n') {
@@ -39,7 +47,9 @@ public final class VirtualNetwork {
     }
     String link = "host" + index;
     String gateway = getSubnetPrefix(index) + "1";
-    List<Object> inside = List.of("nsenter", "--net", "--target", holder.pid(), "ip");
+    Host host = new Host(getHostAddress(index), holder.pid());
+    List<Object> inside = new ArrayList<>(host.getCommandPrefix());
+    inside.add("ip");
     Commands.runProgram(
         "ip",
         "link",
@@ -61,7 +71,7 @@ public final class VirtualNetwork {
     Commands.runProgram(inside, "link", "set", "dev", "uplink", "up");
     Commands.runProgram(inside, "address", "add", getHostAddress(index) + "/24", "dev", "uplink");
     Commands.runProgram(inside, "route", "add", "default", "via", gateway);
-    return holder.pid();
+    return host;
   }
 
   /** Drops all packets in one direction. */
@@ -84,16 +94,21 @@ public final class VirtualNetwork {
             "blackhole"));
   }
 
+  void dropApiConnections(String source) throws IOException {
+    addRule(List.of("from", source, "dport", Integer.toString(Endpoints.API_PORT), "blackhole"));
+  }
+
   public void healPartitions() throws IOException {
-    for (List<String> rule : activeRules) {
-      Commands.runProgram("ip", "rule", "del", rule);
+    for (int index = 1; index <= activeRules.size(); index++) {
+      Commands.runProgram("ip", "rule", "del", "priority", index);
     }
     activeRules.clear();
   }
 
   private void addRule(List<String> rule) throws IOException {
-    Commands.runProgram("ip", "rule", "add", rule);
-    activeRules.add(rule);
+    if (activeRules.add(rule)) {
+      Commands.runProgram("ip", "rule", "add", "priority", activeRules.size(), rule);
+    }
   }
 
   private static String getSubnetPrefix(int index) {

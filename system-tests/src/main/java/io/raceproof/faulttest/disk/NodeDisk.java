@@ -3,10 +3,12 @@ package io.raceproof.faulttest.disk;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.io.Directories;
 import java.io.DataInputStream;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
@@ -22,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * One node's data directory, and the files beside it through which the test controls its {@link
- * DiskAgent}. Methods that read or change the data require that the node is not running.
+ * DiskAgent}. Methods that change or copy the data require that the node is not running.
  */
 public record NodeDisk(Path root) {
   private static final int SECTOR_BYTES = 512;
@@ -75,6 +77,7 @@ public record NodeDisk(Path root) {
         writeCount += new UndoLog(undoFile).revertWrites(file, SECTOR_BYTES * random.nextInt(3));
       }
     }
+    flushCache();
     return writeCount;
   }
 
@@ -137,7 +140,7 @@ public record NodeDisk(Path root) {
     patterns.forEach(pattern -> firstBytes[pattern.unwrap()[0] & 0xff] = true);
     Set<Bytes> found = new HashSet<>();
     for (Path file : listFiles()) {
-      byte[] content = Files.readAllBytes(file);
+      byte[] content = readIfPresent(file);
       ByteBuffer words = ByteBuffer.wrap(content);
       for (int offset = 0; offset + Long.BYTES <= content.length; offset++) {
         if (firstBytes[content[offset] & 0xff]) {
@@ -158,9 +161,24 @@ public record NodeDisk(Path root) {
     return found;
   }
 
-  private List<Path> listFiles() throws IOException {
-    try (Stream<Path> paths = Files.walk(getDataDirectory())) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
+  private List<Path> listFiles() {
+    return streamFiles(getDataDirectory().toFile()).sorted().toList();
+  }
+
+  /** Unlike {@link Files#walk}, tolerates files that a running node deletes meanwhile. */
+  private static Stream<Path> streamFiles(File file) {
+    return file.isFile()
+        ? Stream.of(file.toPath())
+        : Stream.ofNullable(file.listFiles())
+            .flatMap(Arrays::stream)
+            .flatMap(NodeDisk::streamFiles);
+  }
+
+  private static byte[] readIfPresent(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (NoSuchFileException deleted) {
+      return new byte[0];
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param emissions what the synthetic services handed to their emitters
  * @param observations each state in which a finding was seen, in time order
  * @param finalFindings the findings after all faults were undone and the cluster had settled
+ * @param leaks the batches and files that hold one of the {@link PlantedSecrets}
  */
 public record History(
     List<Fault> faults,
@@ -32,7 +33,10 @@ public record History(
     List<Finding> finalFindings,
     List<StatusSample> statusSamples,
     List<CopyCount> copyCounts,
-    List<Rerun> reruns) {
+    List<Rerun> reruns,
+    List<Lifetime> lifetimes,
+    List<ClockError> clockErrors,
+    List<String> leaks) {
 
   /** One injected fault. {@code recovered} is whether all nodes became ready again. */
   public record Fault(
@@ -42,6 +46,40 @@ public record History(
       long undoneMicros,
       long endMicros,
       boolean recovered) {}
+
+  /**
+   * One process of a real service. It must answer requests from {@code readyMicros} until it gets
+   * SIGTERM or SIGKILL at {@code signalMicros}. A time that has not come is {@link Long#MAX_VALUE}.
+   */
+  public record Lifetime(
+      String instanceId, long startMicros, long readyMicros, long signalMicros, long endMicros) {
+    public static Lifetime startNow(String instanceId) {
+      return new Lifetime(
+          instanceId, Micros.readClock(), Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    public Lifetime markReady() {
+      return new Lifetime(
+          instanceId, startMicros, limitToNow(readyMicros), signalMicros, endMicros);
+    }
+
+    public Lifetime markSignalled() {
+      return new Lifetime(
+          instanceId, startMicros, readyMicros, limitToNow(signalMicros), endMicros);
+    }
+
+    public Lifetime markEnded() {
+      return new Lifetime(
+          instanceId, startMicros, readyMicros, signalMicros, limitToNow(endMicros));
+    }
+
+    private static long limitToNow(long micros) {
+      return Math.min(micros, Micros.readClock());
+    }
+  }
+
+  /** A period in which collectors' clocks were up to {@code errorMicros} ahead or behind. */
+  public record ClockError(long startMicros, long endMicros, long errorMicros) {}
 
   /** A count of events that started in one second. */
   public record SecondCount(long epochSecond, long eventCount) {}
@@ -102,9 +140,15 @@ public record History(
    * Two overlapping requests that read and write {@code key}, which no other conflict uses.
    *
    * @param deadline how soon the conflict must be decided
+   * @param interrupted whether one of its requests failed, so that its accesses are unknown
    */
   public record Conflict(
-      Kind kind, String key, long startMicros, long endMicros, Duration deadline) {
+      Kind kind,
+      String key,
+      long startMicros,
+      long endMicros,
+      Duration deadline,
+      boolean interrupted) {
     /** Two reads, two writes, and a third request's read between them. */
     public static final int ACCESS_COUNT = 5;
 
@@ -119,13 +163,14 @@ public record History(
       HARMFUL,
       /** Real requests to racy code that need no report of their own: a repetition, or no loss. */
       RACY,
-      /** Real requests to correct code. */
+      /** Real requests to correct code, or from a client that waits for each response. */
       CORRECT
     }
   }
 
   /** One request to a real service. {@code status} is 0 if no response came. */
-  public record Request(String path, long startMicros, long endMicros, int status) {}
+  public record Request(
+      String instanceId, String path, long startMicros, long endMicros, int status) {}
 
   /** The first time that the API showed {@code finding} in its state and with its reason. */
   public record Observation(long micros, Finding finding) {}
@@ -134,7 +179,7 @@ public record History(
   public record StatusSample(
       long micros,
       EventCounts events,
-      Map<String, EventCounts> eventsByEmitter,
+      Map<String, EmitterSample> emitters,
       int partitionCount,
       List<CollectorStatus.WindowSecond> windows) {
     public static StatusSample of(long micros, ClusterStatus status) {
@@ -142,13 +187,21 @@ public record History(
           micros,
           status.events(),
           status.emitters().stream()
-              .collect(Collectors.toMap(EmitterStatus::id, EmitterStatus::events)),
+              .collect(Collectors.toMap(EmitterStatus::id, EmitterSample::of)),
           status.nodes().stream().mapToInt(NodeStatus::partitionCount).sum(),
           status.windows().recentSeconds());
     }
   }
 
-  /** On how many disks an acknowledged batch was after all nodes had lost power. */
+  /** One emitter in a {@link StatusSample}. */
+  public record EmitterSample(EventCounts events, boolean retired, boolean unsealedTail) {
+    static EmitterSample of(EmitterStatus status) {
+      return new EmitterSample(
+          status.events(), status.state() == EmitterStatus.State.RETIRED, status.unsealedTail());
+    }
+  }
+
+  /** On how many disks an acknowledged batch was after a power loss of all nodes, or a drain. */
   public record CopyCount(BatchId batch, int diskCount) {}
 
   /**
@@ -157,5 +210,5 @@ public record History(
    * @param mismatchCount the events by which the bundle's two racing traces differ from what was
    *     sent
    */
-  public record Rerun(String findingId, int exitStatus, int scheduleLength, int mismatchCount) {}
+  public record Rerun(String bundleName, int exitStatus, int scheduleLength, int mismatchCount) {}
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,12 +34,15 @@ public final class Recorder {
   private final List<History.StatusSample> statusSamples = new ArrayList<>();
   private final List<History.CopyCount> copyCounts = new ArrayList<>();
   private final List<History.Rerun> reruns = new ArrayList<>();
+  private final List<History.Lifetime> lifetimes = new ArrayList<>();
+  private final List<History.ClockError> clockErrors = new ArrayList<>();
+  private final List<String> leaks = new ArrayList<>();
   private final Map<Long, Set<Event>> realEventsByTrace = new HashMap<>();
   private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
   private Map<String, Finding> latestFindings = Map.of();
 
-  /** A batch, and the index of the collector that acknowledged it. */
-  public record Acknowledgement(History.SentBatch batch, Bytes content, int collectorIndex) {}
+  /** A batch, and the host of the collector that acknowledged it. */
+  public record Acknowledgement(History.SentBatch batch, Bytes content, String collectorHost) {}
 
   /** Records a batch when its emitter first sends it. */
   public void addBatch(Origin origin, Batch batch, List<Event> events) {
@@ -68,6 +72,9 @@ public final class Recorder {
             Micros.readClock(),
             Long.MAX_VALUE,
             Long.MAX_VALUE);
+    if (events.stream().anyMatch(PlantedSecrets::containsSecret)) {
+      addLeak("batch " + batch.header().id());
+    }
     synchronized (this) {
       batches.putIfAbsent(batch.header().id(), sent);
       if (!emittedCounts.containsKey(origin.emitterId())) {
@@ -89,13 +96,13 @@ public final class Recorder {
         id, (unused, batch) -> batch.withEarliestTimes(Micros.readClock(), Long.MAX_VALUE));
   }
 
-  public synchronized void markAcknowledged(Batch batch, int collectorIndex) {
+  public synchronized void markAcknowledged(Batch batch, String collectorHost) {
     long nowMicros = Micros.readClock();
     History.SentBatch sent = Objects.requireNonNull(batches.get(batch.header().id()));
     if (!sent.isAcknowledged()) {
       sent = sent.withEarliestTimes(nowMicros, nowMicros);
       batches.put(batch.header().id(), sent);
-      recentAcknowledgements.add(new Acknowledgement(sent, batch.bytes(), collectorIndex));
+      recentAcknowledgements.add(new Acknowledgement(sent, batch.bytes(), collectorHost));
       while (recentAcknowledgements.element().batch.acknowledgedMicros()
           < nowMicros - RECENT_MICROS) {
         recentAcknowledgements.remove();
@@ -160,6 +167,28 @@ public final class Recorder {
     reruns.add(rerun);
   }
 
+  public synchronized void addLifetime(History.Lifetime lifetime) {
+    lifetimes.add(lifetime);
+  }
+
+  /** Updates the lifetime of the instance's running process, if it has one. */
+  public synchronized void updateLifetime(
+      String instanceId, UnaryOperator<History.Lifetime> update) {
+    lifetimes.replaceAll(
+        lifetime ->
+            lifetime.instanceId().equals(instanceId) && lifetime.endMicros() == Long.MAX_VALUE
+                ? update.apply(lifetime)
+                : lifetime);
+  }
+
+  public synchronized void addClockError(History.ClockError error) {
+    clockErrors.add(error);
+  }
+
+  public synchronized void addLeak(String location) {
+    leaks.add(location);
+  }
+
   public synchronized History takeSnapshot() {
     List<History.Emission> emissions =
         emittedCounts.entrySet().stream()
@@ -178,7 +207,10 @@ public final class Recorder {
         List.copyOf(latestFindings.values()),
         List.copyOf(statusSamples),
         List.copyOf(copyCounts),
-        List.copyOf(reruns));
+        List.copyOf(reruns),
+        List.copyOf(lifetimes),
+        List.copyOf(clockErrors),
+        List.copyOf(leaks));
   }
 
   private static Stream<History.SecondCount> streamCounts(Map<Long, Long> countsBySecond) {

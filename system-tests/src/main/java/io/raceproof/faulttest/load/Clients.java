@@ -28,13 +28,15 @@ public record Clients(
         faults,
         proxy,
         new ClusterObserver(endpoints, recorder),
-        new SyntheticLoad(proxy.listAddresses(), recorder, seed));
+        new SyntheticLoad(recorder, seed));
   }
 
   /**
-   * Starts the traffic once the synthetic emitters and {@code agentCount} others are on the roster.
+   * Connects the synthetic emitters, and starts their traffic once they and {@code agentCount}
+   * others are on the roster.
    */
-  public void startTraffic(int agentCount, long eventsPerSecond) throws IOException {
+  public void startTraffic(int agentCount) throws IOException {
+    load.connectEmitters(proxy.listAddresses());
     int expectedCount = load.getInstanceIds().size() + agentCount;
     if (!Polling.waitUntil(
         Duration.ofMinutes(2),
@@ -42,7 +44,7 @@ public record Clients(
       throw new IOException(
           "the cluster did not register " + expectedCount + " emitters within 2 minutes");
     }
-    load.setRate(eventsPerSecond);
+
     load.startTraffic();
   }
 
@@ -59,7 +61,7 @@ public record Clients(
             .map(batch -> EmitterStatus.formatId(batch.origin().emitterId()))
             .collect(Collectors.toSet());
     return history.statusSamples().stream()
-        .flatMap(sample -> sample.eventsByEmitter().keySet().stream())
+        .flatMap(sample -> sample.emitters().keySet().stream())
         .distinct()
         .filter(ownIds::contains)
         .count();

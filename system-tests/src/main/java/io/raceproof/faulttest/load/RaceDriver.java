@@ -2,20 +2,14 @@ package io.raceproof.faulttest.load;
 
 import com.example.accounts.AccountService;
 import io.raceproof.faulttest.cluster.Commands;
+import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
-import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.Polling;
-import java.io.File;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -38,59 +30,35 @@ public final class RaceDriver implements AutoCloseable {
   /** Instances 0 and 1 serve the racing requests, and instance 2 a read between them. */
   public static final int INSTANCE_COUNT = 3;
 
-  private static final String SERVICE = "accounts";
-
-  /** The test has its own network namespace, so fixed ports are free. */
-  private static final int FIRST_PORT = 8080;
-
-  private static final int REDIS_PORT = 6379;
-
-  /** The jars of the service, of Jedis and of its dependencies. */
-  private static final Pattern SERVICE_JAR =
-      Pattern.compile(
-          "(system-tests|redis\\.clients|commons-pool2|gson|org\\.json|slf4j-api|slf4j-simple)[^/]*$");
+  private static final long FAILED = -1;
 
   private final Recorder recorder;
-  private final List<Process> processes = new ArrayList<>();
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Process redis;
+  private final List<ServiceInstance> instances = new ArrayList<>();
   private final AtomicInteger keyCount = new AtomicInteger();
 
-  public RaceDriver(Path directory, List<String> collectorAddresses, Recorder recorder)
-      throws IOException {
-    this.recorder = recorder;
-    processes.add(
+  /** Starts the instances with the agent of {@code release}. */
+  public RaceDriver(Path directory, Clients clients, Release release) throws IOException {
+    recorder = clients.recorder();
+    redis =
         Commands.startProcess(
             Commands.buildProcess(
                     "sh",
                     "-c",
                     "exec \"$(command -v valkey-server || command -v redis-server)\" --save '' --port "
-                        + REDIS_PORT)
+                        + ServiceInstance.REDIS_PORT)
                 .directory(directory.toFile()),
-            directory.resolve("redis.log")));
-    for (int instance = 0; instance < INSTANCE_COUNT; instance++) {
-      List<String> agentOptions =
-          List.of(
-              "-javaagent:" + Installation.getCurrent().getAgentJar(),
-              "-Draceproof.service=" + SERVICE,
-              "-Draceproof.instance=" + getInstanceId(instance),
-              "-Draceproof.collectors=" + String.join(",", collectorAddresses));
-      processes.add(
-          Commands.startProcess(
-              buildService(instance, agentOptions),
-              directory.resolve(getInstanceId(instance) + ".log")));
+            directory.resolve("redis.log"));
+    String agentJar = release.findAgentJar();
+    for (int index = 0; index < INSTANCE_COUNT; index++) {
+      ServiceInstance instance = new ServiceInstance(index, directory, recorder);
+      instance.setAgentJar(agentJar);
+      instance.setCollectorAddresses(clients.proxy().listAddresses());
+      instance.startIfStopped();
+      instances.add(instance);
     }
-    if (!Polling.waitUntil(
-        Duration.ofMinutes(2),
-        () ->
-            IntStream.range(0, INSTANCE_COUNT)
-                .allMatch(
-                    instance ->
-                        exchangeRequest(instance, "/health" + ConflictKeys.READ_PATH)
-                            .handle((response, failure) -> failure == null)
-                            .join()))) {
-      throw new IOException(
-          "the " + SERVICE + " service did not start; see its logs in " + directory);
+    for (ServiceInstance instance : instances) {
+      instance.startAndAwait();
     }
   }
 
@@ -102,12 +70,17 @@ public final class RaceDriver implements AutoCloseable {
             Map.of(
                 "services",
                 Map.of(
-                    SERVICE,
-                    Map.of("command", buildService(0, List.of()).command(), "port", FIRST_PORT)))));
+                    ServiceInstance.SERVICE,
+                    Map.of(
+                        "command",
+                        ServiceInstance.buildService(ServiceInstance.FIRST_PORT, List.of())
+                            .command(),
+                        "port",
+                        ServiceInstance.FIRST_PORT)))));
   }
 
-  public static String getInstanceId(int instance) {
-    return SERVICE + "-" + instance;
+  public List<ServiceInstance> getInstances() {
+    return instances;
   }
 
   public String allocateKey() {
@@ -132,73 +105,91 @@ public final class RaceDriver implements AutoCloseable {
     sendDeposits(History.Conflict.Kind.CORRECT, key, PROMISED_REPORT_TIME);
   }
 
+  /**
+   * Sends two deposits to the racy code of different instances, the second only after the response
+   * to the first. No schedule that production could run loses an update.
+   */
+  public void plantSequence(String key, int firstInstance) {
+    long startMicros = Micros.readClock();
+    List<Long> balances =
+        List.of(
+            sendRequest(firstInstance, key, "/rewrite/30").join(),
+            sendRequest(1 - firstInstance, key, "/rewrite/45").join(),
+            sendRequest(2, key, ConflictKeys.READ_PATH).join());
+    recorder.addConflict(
+        new History.Conflict(
+            History.Conflict.Kind.CORRECT,
+            key,
+            startMicros,
+            Micros.readClock(),
+            PROMISED_REPORT_TIME,
+            balances.contains(FAILED)));
+  }
+
+  /** Reads a key that nothing writes, once through each instance. */
+  public void sendBackgroundRequests() {
+    for (int index = 0; index < INSTANCE_COUNT; index++) {
+      sendRequest(index, AccountService.formatKey("health"), ConflictKeys.AUDIT_PATH).join();
+    }
+  }
+
   @Override
   public void close() {
-    processes.forEach(Commands::killProcess);
+    instances.forEach(ServiceInstance::killProcess);
+    Commands.killProcess(redis);
   }
 
   private History.Conflict sendDeposits(
       History.Conflict.Kind intendedKind, String key, Duration deadline) throws IOException {
-    String operation = intendedKind == History.Conflict.Kind.CORRECT ? "increment" : "rewrite";
-    String accountPath = "/" + AccountService.parseName(key);
-    long initialBalance = sendRequest(2, accountPath + ConflictKeys.AUDIT_PATH).join();
+    String operation = intendedKind == History.Conflict.Kind.CORRECT ? "/increment" : "/rewrite";
+    long initialBalance = sendRequest(2, key, ConflictKeys.AUDIT_PATH).join();
     long startMicros = Micros.readClock();
-    List<CompletableFuture<Long>> deposits =
-        List.of(
-            sendRequest(0, accountPath + "/" + operation + "/30"),
-            sendRequest(1, accountPath + "/" + operation + "/45"));
+    CompletableFuture<Long> first = sendRequest(0, key, operation + "/30");
+    CompletableFuture<Long> second = sendRequest(1, key, operation + "/45");
     Polling.sleepMillis(200);
-    sendRequest(2, accountPath + ConflictKeys.READ_PATH).join();
-    deposits.forEach(CompletableFuture::join);
+    List<Long> balances =
+        List.of(
+            initialBalance,
+            sendRequest(2, key, ConflictKeys.READ_PATH).join(),
+            first.join(),
+            second.join());
     long endMicros = Micros.readClock();
-    History.Conflict.Kind kind =
-        intendedKind == History.Conflict.Kind.HARMFUL
-                && sendRequest(2, accountPath + ConflictKeys.AUDIT_PATH).join()
-                    == initialBalance + 75
-            ? History.Conflict.Kind.RACY
-            : intendedKind;
-    History.Conflict conflict = new History.Conflict(kind, key, startMicros, endMicros, deadline);
+    boolean interrupted = balances.contains(FAILED);
+    History.Conflict.Kind kind = intendedKind;
+    if (intendedKind == History.Conflict.Kind.HARMFUL) {
+      long finalBalance = sendRequest(2, key, ConflictKeys.AUDIT_PATH).join();
+      if (interrupted || finalBalance == FAILED || finalBalance == initialBalance + 75) {
+        kind = History.Conflict.Kind.RACY;
+      }
+    }
+    History.Conflict conflict =
+        new History.Conflict(kind, key, startMicros, endMicros, deadline, interrupted);
     recorder.addConflict(conflict);
     return conflict;
   }
 
-  /** Records the request, and returns the balance in its response, or -1. */
-  private CompletableFuture<Long> sendRequest(int instance, String path) {
+  /**
+   * Sends a request to the instance at {@code preferredIndex} or, if that is down, to the next one.
+   * Records it, and returns the balance in its response, or {@link #FAILED}.
+   */
+  private CompletableFuture<Long> sendRequest(int preferredIndex, String key, String operation) {
+    String path = "/" + AccountService.parseName(key) + operation;
+    ServiceInstance instance =
+        IntStream.range(0, INSTANCE_COUNT)
+            .mapToObj(offset -> instances.get((preferredIndex + offset) % INSTANCE_COUNT))
+            .filter(ServiceInstance::isAvailable)
+            .findFirst()
+            .orElse(instances.get(preferredIndex));
     long startMicros = Micros.readClock();
-    return exchangeRequest(instance, path)
+    return instance
+        .sendRequest(path)
         .handle(
             (response, failure) -> {
               int status = response == null ? 0 : response.statusCode();
               recorder.addRequest(
-                  new History.Request(path, startMicros, Micros.readClock(), status));
-              return response != null && status == 200 ? Long.parseLong(response.body()) : -1;
+                  new History.Request(
+                      instance.getId(), path, startMicros, Micros.readClock(), status));
+              return response != null && status == 200 ? Long.parseLong(response.body()) : FAILED;
             });
-  }
-
-  private CompletableFuture<HttpResponse<String>> exchangeRequest(int instance, String path) {
-    return client.sendAsync(
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (FIRST_PORT + instance) + path))
-            .method(path.matches(".*/\\d+") ? "POST" : "GET", HttpRequest.BodyPublishers.noBody())
-            .timeout(Duration.ofSeconds(30))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
-  }
-
-  private static ProcessBuilder buildService(int instance, List<String> agentOptions) {
-    return Commands.buildProcess(
-        JdkTools.getPath("java"),
-        "-Xmx128m",
-        "-XX:-UsePerfData",
-        "-XX:+UseSerialGC",
-        "-XX:TieredStopAtLevel=1",
-        agentOptions,
-        "-cp",
-        Pattern.compile(File.pathSeparator)
-            .splitAsStream(System.getProperty("java.class.path"))
-            .filter(SERVICE_JAR.asPredicate())
-            .collect(Collectors.joining(File.pathSeparator)),
-        AccountService.class.getName(),
-        FIRST_PORT + instance,
-        REDIS_PORT);
   }
 }

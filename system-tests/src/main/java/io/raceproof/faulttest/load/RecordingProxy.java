@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +39,8 @@ public final class RecordingProxy implements Closeable {
   private final EmitterFaults faults;
   private final SSLSocketFactory tlsSockets;
   private final String token;
-  private final List<ServerSocket> listeners = new ArrayList<>();
+  private final Map<String, ServerSocket> listenersByHost = new HashMap<>();
+  private final List<String> initialAddresses = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   public RecordingProxy(Endpoints endpoints, Recorder recorder, EmitterFaults faults)
@@ -49,26 +51,48 @@ public final class RecordingProxy implements Closeable {
     tlsSockets = endpoints.credentials().createClientContext().getSocketFactory();
     token = endpoints.credentials().readToken(TokenKind.EMITTER);
     for (String host : endpoints.collectorHosts()) {
-      int collectorIndex = listeners.size();
-      ServerSocket listener = new ServerSocket(0, 0, findLocalAddress(host));
-      listeners.add(listener);
-      threads.execute(() -> acceptConnections(listener, collectorIndex));
+      initialAddresses.add(openListener(host));
     }
   }
 
-  /** Returns the addresses that emitters use in place of the collectors'. */
+  /** Returns the addresses that emitters use instead of the initial collectors'. */
   public List<String> listAddresses() {
-    return listeners.stream()
-        .map(listener -> listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort())
-        .toList();
+    return List.copyOf(initialAddresses);
   }
 
   @Override
-  public void close() throws IOException {
-    for (ServerSocket listener : listeners) {
+  public synchronized void close() throws IOException {
+    for (ServerSocket listener : listenersByHost.values()) {
       listener.close();
     }
     threads.shutdownNow();
+  }
+
+  /** Listens on behalf of the collector on {@code host}, once, and returns the address. */
+  private synchronized String openListener(String host) throws IOException {
+    ServerSocket existing = listenersByHost.get(host);
+    ServerSocket listener =
+        existing == null ? new ServerSocket(0, 0, findLocalAddress(host)) : existing;
+    if (existing == null) {
+      listenersByHost.put(host, listener);
+      threads.execute(() -> acceptConnections(listener, host));
+    }
+    return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+  }
+
+  /**
+   * Announces only the collectors that were added since the start, at addresses of the proxy. An
+   * emitter that is configured with one initial collector thus stays on it.
+   */
+  private Frame.Welcome translateWelcome(Frame.Welcome welcome) throws IOException {
+    List<String> addresses = new ArrayList<>();
+    for (String address : welcome.collectorAddresses()) {
+      String host = address.substring(0, address.lastIndexOf(':'));
+      if (!endpoints.collectorHosts().contains(host)) {
+        addresses.add(openListener(host));
+      }
+    }
+    return new Frame.Welcome(addresses);
   }
 
   /**
@@ -82,19 +106,18 @@ public final class RecordingProxy implements Closeable {
     }
   }
 
-  private void acceptConnections(ServerSocket listener, int collectorIndex) {
+  private void acceptConnections(ServerSocket listener, String host) {
     try {
       while (true) {
         Socket accepted = listener.accept();
-        threads.execute(() -> serveConnection(accepted, collectorIndex));
+        threads.execute(() -> serveConnection(accepted, host));
       }
     } catch (IOException closed) {
       // The proxy was closed.
     }
   }
 
-  private void serveConnection(Socket accepted, int collectorIndex) {
-    String host = endpoints.collectorHosts().get(collectorIndex);
+  private void serveConnection(Socket accepted, String host) {
     try (accepted;
         Socket transport = new Socket()) {
       // The proxy adds the token, so it serves only this machine.
@@ -105,7 +128,7 @@ public final class RecordingProxy implements Closeable {
                 new FrameSocket(accepted, accepted),
                 new FrameSocket(
                     tlsSockets.createSocket(transport, host, Endpoints.DATA_PORT, true), transport),
-                collectorIndex);
+                host);
         threads.execute(relay::relayReplies);
         relay.relayRequests();
       }
@@ -117,14 +140,14 @@ public final class RecordingProxy implements Closeable {
   private final class Relay {
     private final FrameSocket emitter;
     private final FrameSocket collector;
-    private final int collectorIndex;
+    private final String collectorHost;
     private final Map<Long, Batch> emitterBatches = new ConcurrentHashMap<>();
     private final Map<Long, Batch> interceptedBatches = new ConcurrentHashMap<>();
 
-    Relay(FrameSocket emitter, FrameSocket collector, int collectorIndex) {
+    Relay(FrameSocket emitter, FrameSocket collector, String collectorHost) {
       this.emitter = emitter;
       this.collector = collector;
-      this.collectorIndex = collectorIndex;
+      this.collectorHost = collectorHost;
     }
 
     void relayRequests() throws IOException {
@@ -174,9 +197,8 @@ public final class RecordingProxy implements Closeable {
           Frame frame = collector.readFrame();
           if (frame instanceof Frame.Ack ack) {
             relayAcknowledgement(ack);
-          } else if (frame instanceof Frame.Welcome) {
-            // The collectors' own addresses would lead the emitter around the proxy.
-            emitter.writeFrame(new Frame.Welcome(List.of()));
+          } else if (frame instanceof Frame.Welcome welcome) {
+            emitter.writeFrame(translateWelcome(welcome));
           } else {
             emitter.writeFrame(frame);
           }
@@ -189,12 +211,12 @@ public final class RecordingProxy implements Closeable {
     private void relayAcknowledgement(Frame.Ack ack) throws IOException {
       Batch intercepted = interceptedBatches.remove(ack.sequence());
       if (intercepted != null) {
-        recorder.markAcknowledged(intercepted, collectorIndex);
+        recorder.markAcknowledged(intercepted, collectorHost);
         faults.markDelivered(intercepted);
       }
       Batch batch = emitterBatches.remove(ack.sequence());
       if (batch != null) {
-        recorder.markAcknowledged(batch, collectorIndex);
+        recorder.markAcknowledged(batch, collectorHost);
         emitter.writeFrame(ack);
       }
     }

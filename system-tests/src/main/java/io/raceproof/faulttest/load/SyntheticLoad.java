@@ -39,11 +39,12 @@ public final class SyntheticLoad implements AutoCloseable {
   private volatile long eventsPerSecond;
   private volatile boolean stopped;
 
-  /** Connects the emitters. */
-  public SyntheticLoad(List<String> collectorAddresses, Recorder recorder, long seed)
-      throws IOException {
+  SyntheticLoad(Recorder recorder, long seed) {
     this.recorder = recorder;
     random = new Random(seed);
+  }
+
+  void connectEmitters(List<String> collectorAddresses) throws IOException {
     for (int index = 0; index < EMITTER_COUNT; index++) {
       Origin origin = SyntheticService.createOrigin(random.nextLong(), index);
       instanceIds.add(origin.instanceId());
@@ -113,7 +114,8 @@ public final class SyntheticLoad implements AutoCloseable {
               key,
               startMicros,
               previousMicros,
-              RaceDriver.PROMISED_REPORT_TIME));
+              RaceDriver.PROMISED_REPORT_TIME,
+              false));
     }
   }
 

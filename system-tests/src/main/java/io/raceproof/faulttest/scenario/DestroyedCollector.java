@@ -25,7 +25,7 @@ public final class DestroyedCollector implements Scenario {
     String key = deployment.races().allocateKey();
     deployment.races().plantRace(key, REPORT_DEADLINE);
     Instant deadline = Instant.now().plus(REPORT_DEADLINE);
-    List<Integer> collectorIndexes;
+    List<String> collectorHosts;
     do {
       if (Instant.now().isAfter(deadline)) {
         return List.of(
@@ -33,17 +33,21 @@ public final class DestroyedCollector implements Scenario {
                 "the accesses to " + key + " were not acknowledged"));
       }
       Polling.sleepMillis(1);
-      collectorIndexes =
+      collectorHosts =
           recorder.listRecentAcknowledgements().stream()
               .flatMap(
                   acknowledgement ->
                       acknowledgement.batch().accesses().stream()
                           .filter(access -> access.key().equals(key))
-                          .map(access -> acknowledgement.collectorIndex()))
+                          .map(access -> acknowledgement.collectorHost()))
               .toList();
-    } while (collectorIndexes.size() < History.Conflict.ACCESS_COUNT);
+    } while (collectorHosts.size() < History.Conflict.ACCESS_COUNT);
+    String host = collectorHosts.get(collectorHosts.size() - 1);
     NodeProcess node =
-        deployment.cluster().getCollectors().get(collectorIndexes.get(collectorIndexes.size() - 1));
+        deployment.cluster().getCollectors().stream()
+            .filter(collector -> collector.getAddress().equals(host))
+            .findFirst()
+            .orElseThrow();
     long startMicros = Micros.readClock();
     node.killProcess();
     node.getDisk().eraseData();

@@ -9,75 +9,107 @@ import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.faulttest.load.Clients;
-import io.raceproof.faulttest.load.RaceDriver;
-import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Injects one fault at a time, undoes it, and waits until all nodes are ready. Confined to one
+ * Injects a group of faults, undoes them, and waits until all nodes are ready. Confined to one
  * thread.
  */
 final class FaultInjector {
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-
   private final TestCluster cluster;
   private final Clients clients;
+  private final List<ServiceInstance> instances;
   private final Random random;
+  private final CopyCounter copies;
+  private final MembershipChanges membership;
 
-  /** Batches acknowledged before this time may have lost a copy to a destroyed disk. */
-  private long diskLossMicros;
+  /** The steps that end the active faults once all nodes are ready. */
+  private final List<FinalStep> finalSteps = new ArrayList<>();
+
+  private interface FinalStep {
+    /** Returns whether the step succeeded. */
+    boolean runStep() throws IOException;
+  }
+
+  private record ActiveFault(FaultKind kind, NodeProcess node, String detail, long startMicros) {}
 
   FaultInjector(Deployment deployment) {
     cluster = deployment.cluster();
     clients = deployment.clients();
+    instances = deployment.races().getInstances();
     random = deployment.random();
+    copies = new CopyCounter(clients.recorder());
+    membership = new MembershipChanges(cluster, clients.recorder(), copies);
   }
 
-  /** Returns whether the cluster recovered. */
-  boolean injectFault(FaultKind kind) throws IOException {
-    List<NodeProcess> collectors = cluster.getCollectors();
-    NodeProcess drawn = collectors.get(random.nextInt(collectors.size()));
-    NodeProcess node =
-        random.nextBoolean()
-            ? drawn
-            : collectors.stream().filter(this::isLeader).findFirst().orElse(drawn);
-    // Most faults outlast failure detection, and one in six outlasts the window deadline.
-    long durationMillis = random.nextInt(6) == 0 ? 20_000 : random.nextInt(500, 9000);
-    String target = node.getId() + (isLeader(node) ? " (leader)" : "");
-    long startMicros = Micros.readClock();
-    String detail = beginFault(kind, node, target) + " for " + durationMillis + " ms";
-    Progress.printLine(Json.formatEnum(kind) + " " + detail);
-    Polling.sleepMillis(durationMillis);
-    undoFaults(node);
-    long undoneMicros = Micros.readClock();
-    if (kind == FaultKind.CORRUPT_SECTOR && replaceDiskIfRefused(node)) {
-      detail += "; the node refused to start, and its disk was replaced";
+  /**
+   * Starts {@code kinds} in order, each on another node, and returns whether the cluster recovered.
+   */
+  boolean injectFaults(List<FaultKind> kinds) throws IOException {
+    List<NodeProcess> unaffected = new ArrayList<>(cluster.getCollectors());
+    List<ActiveFault> faults = new ArrayList<>();
+    for (FaultKind kind : kinds) {
+      NodeProcess drawn = unaffected.get(random.nextInt(unaffected.size()));
+      NodeProcess node =
+          random.nextBoolean()
+              ? drawn
+              : unaffected.stream().filter(this::isLeader).findFirst().orElse(drawn);
+      unaffected.remove(node);
+      long delayMillis =
+          faults.size() + 1 < kinds.size() ? random.nextInt(2000) : drawDurationMillis();
+      long startMicros = Micros.readClock();
+      String detail =
+          beginFault(kind, node)
+              + (faults.size() + 1 < kinds.size()
+                  ? ", overlapping the next fault"
+                  : " for " + delayMillis + " ms");
+      Progress.printLine(Json.formatEnum(kind) + " " + detail);
+      faults.add(new ActiveFault(kind, node, detail, startMicros));
+      Polling.sleepMillis(delayMillis);
     }
-    boolean recovered = cluster.superviseUntilReady(RECOVERY_TIMEOUT);
-    clients
-        .recorder()
-        .addFault(
-            new History.Fault(
-                Json.formatEnum(kind),
-                detail,
-                startMicros,
-                undoneMicros,
-                Micros.readClock(),
-                recovered));
+    long undoneMicros = Micros.readClock();
+    undoFaults();
+    for (ActiveFault fault : faults) {
+      if (fault.kind == FaultKind.CORRUPT_SECTOR) {
+        replaceDiskIfRefused(fault.node);
+      }
+    }
+    boolean recovered = cluster.superviseUntilReady(TestCluster.RECOVERY_TIMEOUT);
+    for (FinalStep step : finalSteps) {
+      recovered = recovered && step.runStep();
+    }
+    finalSteps.clear();
+    for (ActiveFault fault : faults) {
+      clients
+          .recorder()
+          .addFault(
+              new History.Fault(
+                  Json.formatEnum(fault.kind),
+                  fault.detail,
+                  fault.startMicros,
+                  undoneMicros,
+                  Micros.readClock(),
+                  recovered));
+    }
     return recovered;
   }
 
-  /** Returns a description of what was hit; {@code target} describes {@code node}. */
-  private String beginFault(FaultKind kind, NodeProcess node, String target) throws IOException {
+  /** Most faults outlast failure detection, and one in six outlasts the window deadline. */
+  private long drawDurationMillis() {
+    return random.nextInt(6) == 0 ? 20_000 : random.nextInt(500, 9000);
+  }
+
+  /** Returns a description of what was hit. */
+  private String beginFault(FaultKind kind, NodeProcess node) throws IOException {
+    String target = node.getId() + (isLeader(node) ? " (leader)" : "");
     switch (kind) {
       case KILL -> node.killProcess();
       case PAUSE -> node.pauseProcess();
@@ -87,12 +119,16 @@ final class FaultInjector {
       case PARTITION, ONE_WAY_PARTITION, ONE_WAY_CONNECTIONS, LINK_PARTITION -> {
         return target + partitionNetwork(kind, node);
       }
+      case CONTROLLER_PARTITION -> {
+        cluster.partitionControllers();
+        return "all controllers";
+      }
       case POWER_LOSS -> {
         node.killProcess();
-        return target + ", losing " + node.getDisk().dropUnsyncedWrites(random) + " writes,";
+        return target + ", losing " + node.getDisk().dropUnsyncedWrites(random) + " writes";
       }
       case CORRUPT_SECTOR -> {
-        return target + ", " + stopForDiskLoss(node).corruptSector(random) + ",";
+        return target + ", " + stopForDiskLoss(node).corruptSector(random);
       }
       case EMPTY_DISK -> stopForDiskLoss(node).eraseData();
       case STALE_DISK -> restoreOldDisk(node);
@@ -111,17 +147,53 @@ final class FaultInjector {
       case WITHHELD_BATCH, DISCONNECTED_EMITTER -> {
         return disturbEmitter(kind);
       }
+      case KILL_EMITTER, PAUSE_EMITTER, RESTART_EMITTER -> {
+        return signalInstance(kind);
+      }
+      case ADD_COLLECTOR -> {
+        boolean added = membership.addSpare();
+        finalSteps.add(() -> added && membership.removeSpare());
+        return cluster.getSpare().getId();
+      }
+      case DRAIN_COLLECTOR -> {
+        CompletableFuture<Boolean> drained = membership.startDrain(node);
+        finalSteps.add(() -> drained.join() && cluster.runNodesCommand("undrain", node));
+      }
+      case ROLLING_RESTART -> {
+        boolean restarted = cluster.restartInTurn(cluster.listNodes());
+        finalSteps.add(() -> restarted);
+        return "all nodes";
+      }
     }
     return target;
   }
 
-  private void undoFaults(NodeProcess node) throws IOException {
+  private void undoFaults() throws IOException {
     cluster.getNetwork().healPartitions();
     clients.faults().setScrambling(false);
     clients.faults().reconnectInstances();
-    node.getDisk().writeSpeed(DiskSpeed.NORMAL);
-    node.freeDisk();
-    node.resumeProcess();
+    for (ServiceInstance instance : instances) {
+      instance.resumeProcess();
+    }
+    for (NodeProcess node : cluster.listNodes()) {
+      node.getDisk().writeSpeed(DiskSpeed.NORMAL);
+      node.freeDisk();
+      node.resumeProcess();
+      node.startIfStopped();
+    }
+    for (ServiceInstance instance : instances) {
+      instance.startAndAwait();
+    }
+  }
+
+  private String signalInstance(FaultKind kind) throws IOException {
+    ServiceInstance instance = instances.get(random.nextInt(instances.size()));
+    switch (kind) {
+      case KILL_EMITTER -> instance.killProcess();
+      case PAUSE_EMITTER -> instance.pauseProcess();
+      default -> instance.terminateProcess();
+    }
+    return instance.getId();
   }
 
   private String partitionNetwork(FaultKind kind, NodeProcess node) throws IOException {
@@ -158,7 +230,7 @@ final class FaultInjector {
     List<String> instanceIds =
         Stream.concat(
                 clients.load().getInstanceIds().stream(),
-                IntStream.range(0, RaceDriver.INSTANCE_COUNT).mapToObj(RaceDriver::getInstanceId))
+                instances.stream().map(ServiceInstance::getId))
             .toList();
     String instanceId = instanceIds.get(random.nextInt(instanceIds.size()));
     if (kind == FaultKind.WITHHELD_BATCH) {
@@ -187,7 +259,7 @@ final class FaultInjector {
 
   private NodeDisk stopForDiskLoss(NodeProcess node) {
     node.killProcess();
-    diskLossMicros = Micros.readClock() + Micros.SECOND;
+    copies.markDiskLoss();
     return node.getDisk();
   }
 
@@ -196,42 +268,27 @@ final class FaultInjector {
    * batches.
    */
   private void cutClusterPower() throws IOException {
-    cluster.listNodes().parallelStream().forEach(NodeProcess::killProcess);
+    List<NodeProcess> collectors =
+        Stream.concat(cluster.getCollectors().stream(), Stream.of(cluster.getSpare())).toList();
+    Stream.concat(collectors.stream(), Stream.of(cluster.getSandbox()))
+        .parallel()
+        .forEach(NodeProcess::killProcess);
     List<Recorder.Acknowledgement> acknowledgements =
-        clients.recorder().listRecentAcknowledgements().stream()
-            .filter(
-                acknowledgement -> acknowledgement.batch().acknowledgedMicros() > diskLossMicros)
-            .toList();
-    List<Set<Bytes>> disks = new ArrayList<>();
-    for (NodeProcess node : cluster.getCollectors()) {
+        clients.recorder().listRecentAcknowledgements();
+    for (NodeProcess node : collectors) {
       node.getDisk().dropUnsyncedWrites(random);
-      disks.add(
-          node.getDisk()
-              .findStored(
-                  acknowledgements.stream().map(Recorder.Acknowledgement::content).toList()));
     }
-    acknowledgements.forEach(
-        acknowledgement ->
-            clients
-                .recorder()
-                .addCopyCount(
-                    new History.CopyCount(
-                        acknowledgement.batch().header().id(),
-                        (int)
-                            disks.stream()
-                                .filter(stored -> stored.contains(acknowledgement.content()))
-                                .count())));
+    copies.countCopies(acknowledgements, collectors);
   }
 
   /** A node may refuse a corrupt disk. An operator then gives it an empty one. */
-  private boolean replaceDiskIfRefused(NodeProcess node) throws IOException {
-    node.restartIfStopped();
-    Polling.waitUntil(RECOVERY_TIMEOUT, () -> !node.isRunning() || cluster.isReady(node));
-    if (node.isRunning()) {
-      return false;
+  private void replaceDiskIfRefused(NodeProcess node) throws IOException {
+    Polling.waitUntil(
+        TestCluster.RECOVERY_TIMEOUT, () -> !node.isRunning() || cluster.isReady(node));
+    if (!node.isRunning()) {
+      Progress.printLine(node.getId() + " refused to start, and gets an empty disk");
+      stopForDiskLoss(node).eraseData();
     }
-    stopForDiskLoss(node).eraseData();
-    return true;
   }
 
   private boolean isLeader(NodeProcess node) {

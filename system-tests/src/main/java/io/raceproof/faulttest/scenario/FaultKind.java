@@ -18,5 +18,34 @@ public enum FaultKind {
   KILL_SANDBOX,
   WITHHELD_BATCH,
   REORDERED_BATCHES,
-  DISCONNECTED_EMITTER
+  DISCONNECTED_EMITTER,
+  KILL_EMITTER,
+  PAUSE_EMITTER,
+  RESTART_EMITTER,
+  CONTROLLER_PARTITION,
+  ADD_COLLECTOR,
+  DRAIN_COLLECTOR,
+  ROLLING_RESTART;
+
+  /**
+   * Whether the fault destroys stored data or is an operator's change. The promises cover only one
+   * of these at a time.
+   */
+  boolean isExclusive() {
+    return switch (this) {
+      case CORRUPT_SECTOR,
+          EMPTY_DISK,
+          STALE_DISK,
+          ADD_COLLECTOR,
+          DRAIN_COLLECTOR,
+          ROLLING_RESTART ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Orders overlapping faults: exclusive ones need running nodes, and a power loss leaves none. */
+  int getStartOrder() {
+    return isExclusive() ? 0 : this == CLUSTER_POWER_LOSS ? 2 : 1;
+  }
 }

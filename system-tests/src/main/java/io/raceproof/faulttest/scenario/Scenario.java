@@ -8,4 +8,9 @@ import java.util.List;
 public interface Scenario {
   /** Runs under synthetic load, and returns the violations of the scenario's own targets. */
   List<Violation> runScenario(Deployment deployment) throws IOException;
+
+  /** Whether the scenario starts the synthetic load itself. */
+  default boolean startsSyntheticLoad() {
+    return false;
+  }
 }

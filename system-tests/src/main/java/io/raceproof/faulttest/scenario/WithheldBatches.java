@@ -6,6 +6,7 @@ import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.load.EmitterFaults;
 import io.raceproof.faulttest.load.RaceDriver;
+import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
@@ -30,7 +31,7 @@ public final class WithheldBatches implements Scenario {
   /** The batch with one instance's read or write. */
   private record Target(int instance, boolean write) {
     boolean matches(Event event, String key) {
-      return event.origin().instanceId().equals(RaceDriver.getInstanceId(instance))
+      return event.origin().instanceId().equals(ServiceInstance.formatId(instance))
           && ConflictKeys.streamAccesses(event)
               .anyMatch(
                   access ->
@@ -66,7 +67,7 @@ public final class WithheldBatches implements Scenario {
         .faults()
         .withholdBatch(events -> events.stream().anyMatch(event -> target.matches(event, key)));
     String detail =
-        RaceDriver.getInstanceId(target.instance)
+        ServiceInstance.formatId(target.instance)
             + (target.write ? " writing " : " reading ")
             + key;
     Progress.printLine("withholding the batch of " + detail);

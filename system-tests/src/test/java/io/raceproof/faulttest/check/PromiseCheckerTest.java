@@ -42,6 +42,11 @@ class PromiseCheckerTest {
   private int diskCount = 2;
   private int rerunExitStatus = 1;
   private int responseStatus = 200;
+  private long killMicros = Long.MAX_VALUE;
+  private boolean retired;
+  private boolean unsealedTail;
+  private List<History.ClockError> clockErrors = List.of();
+  private List<String> leaks = List.of();
 
   @Test
   void acceptsReportedRace() {
@@ -138,6 +143,63 @@ class PromiseCheckerTest {
             Rule.ACKNOWLEDGED_BATCHES_HAVE_TWO_COPIES, Rule.REPORTS_RERUN, Rule.REQUESTS_SUCCEED);
   }
 
+  @Test
+  void rejectsRetirementOfRunningEmitter() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    retired = true;
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_DEATH_RETIRES_EMITTERS);
+  }
+
+  @Test
+  void requiresUnsealedTailAndAcknowledgedEventsOfKilledEmitter() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    killMicros = toMicros(5);
+    retired = true;
+    assertThat(findBrokenRules()).containsExactly(Rule.LOSSES_ARE_DECLARED);
+    unsealedTail = true;
+    assertThat(findBrokenRules()).isEmpty();
+    ledger = new EventCounts(10, 0, 10, 1, 9, 0, 0, 0);
+    assertThat(findBrokenRules()).containsExactly(Rule.LEDGER_MATCHES_CLIENTS);
+  }
+
+  @Test
+  void excusesFailedRequestOnlyIfItsInstanceWasSignalledBeforeItEnded() {
+    responseStatus = 0;
+    killMicros = toMicros(2);
+    assertThat(findBrokenRules()).contains(Rule.REQUESTS_SUCCEED);
+    killMicros = toMicros(0);
+    assertThat(findBrokenRules()).doesNotContain(Rule.REQUESTS_SUCCEED);
+  }
+
+  @Test
+  void extendsDeadlineByNoMoreThanClockError() {
+    arrivalMicros = toMicros(22);
+    observeFinding(30, FindingState.CONFIRMED, "");
+    clockErrors = List.of(new History.ClockError(0, toMicros(30), 5 * Micros.SECOND));
+    assertThat(findBrokenRules()).isEmpty();
+    clockErrors = List.of(new History.ClockError(0, toMicros(30), 4 * Micros.SECOND));
+    assertThat(findBrokenRules()).contains(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+  }
+
+  @Test
+  void rejectsLeakedSecret() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    leaks = List.of("sandbox.log");
+    assertThat(findBrokenRules()).containsExactly(Rule.SECRETS_ARE_REDACTED);
+  }
+
+  @Test
+  void countsUndecidedAndRevokedWindowsAsIncomplete() {
+    List<CollectorStatus.WindowSecond> seconds =
+        List.of(
+            new CollectorStatus.WindowSecond(RACE_SECOND + 1, 256, 0),
+            new CollectorStatus.WindowSecond(RACE_SECOND + 2, 256, 0),
+            new CollectorStatus.WindowSecond(RACE_SECOND + 2, 128, 128));
+    WindowTimeline timeline =
+        new WindowTimeline(List.of(new History.StatusSample(0, ledger, Map.of(), 256, seconds)));
+    assertThat(timeline.computeCompleteShare(toMicros(0), toMicros(4))).isEqualTo(0.5);
+  }
+
   private void observeFinding(int delaySeconds, FindingState state, String reason) {
     observations.add(
         new History.Observation(
@@ -180,15 +242,24 @@ class PromiseCheckerTest {
             arrivalMicros);
     History.StatusSample sample =
         new History.StatusSample(
-            toMicros(400), ledger, Map.of(EmitterStatus.formatId(7), ledger), 256, windows);
+            toMicros(400),
+            ledger,
+            Map.of(
+                EmitterStatus.formatId(7),
+                new History.EmitterSample(ledger, retired, unsealedTail)),
+            256,
+            windows);
     History history =
         new History(
             List.of(),
             List.of(batch),
             List.of(new History.Emission(7, new History.SecondCount(RACE_SECOND, emittedCount))),
             List.of(
-                new History.Conflict(kind, KEY, toMicros(0), toMicros(1), Duration.ofMinutes(5))),
-            List.of(new History.Request("/read", toMicros(0), toMicros(1), responseStatus)),
+                new History.Conflict(
+                    kind, KEY, toMicros(0), toMicros(1), Duration.ofMinutes(5), false)),
+            List.of(
+                new History.Request(
+                    ORIGIN.instanceId(), "/read", toMicros(0), toMicros(1), responseStatus)),
             observations,
             observations.stream()
                 .skip(Math.max(0, observations.size() - 1))
@@ -196,7 +267,10 @@ class PromiseCheckerTest {
                 .toList(),
             List.of(sample),
             List.of(new History.CopyCount(BATCH_ID, diskCount)),
-            List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)));
+            List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)),
+            List.of(new History.Lifetime(ORIGIN.instanceId(), 0, 0, killMicros, killMicros)),
+            clockErrors,
+            leaks);
     return PromiseChecker.findViolations(Json.decodeValue(Json.encodeValue(history), History.class))
         .stream()
         .map(Violation::rule)

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.faulttest.cluster.Commands;
+import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.json.Json;
@@ -118,7 +119,7 @@ abstract class BrokerContract {
 
   private int getExitStatus(Object... arguments) throws IOException {
     return Commands.awaitExit(
-        startProcess("raceproof", Commands.getRaceproofScript(), List.of(arguments)));
+        startProcess("raceproof", Release.getCurrent().getScript(), List.of(arguments)));
   }
 
   @AfterEach
@@ -210,7 +211,7 @@ abstract class BrokerContract {
 
   private JsonNode runRaceproof(Object... arguments) throws IOException {
     Process process =
-        Commands.buildProcess(Commands.getRaceproofScript(), List.of(arguments))
+        Commands.buildProcess(Release.getCurrent().getScript(), List.of(arguments))
             .redirectErrorStream(false)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();

@@ -1,0 +1,20 @@
+package io.raceproof.faulttest.cluster;
+
+import io.raceproof.server.local.Installation;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A built checkout or an unpacked archive of Raceproof, used only through its script. */
+public record Release(Path root) {
+  public static Release getCurrent() {
+    return new Release(Installation.getCurrent().root());
+  }
+
+  public Path getScript() {
+    return root.resolve("bin/raceproof");
+  }
+
+  public String findAgentJar() throws IOException {
+    return Commands.runProgram(getScript(), "agent-path");
+  }
+}

@@ -1,0 +1,108 @@
+package io.raceproof.faulttest.scenario;
+
+import io.raceproof.faulttest.cluster.Commands;
+import io.raceproof.faulttest.cluster.Release;
+import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.PlantedSecrets;
+import io.raceproof.faulttest.load.Clients;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.witness.Candidate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Exports reports, compares their traces with what the agents sent, and reruns them with {@code
+ * raceproof replay}.
+ */
+public final class ReportRerunner {
+  private static final int MAX_RERUN_COUNT = 5;
+
+  private final Clients clients;
+  private final Path configurationFile;
+  private final List<Path> savedBundles = new ArrayList<>();
+
+  public ReportRerunner(Clients clients, Path configurationFile) {
+    this.clients = clients;
+    this.configurationFile = configurationFile;
+  }
+
+  /** Opens the bundle of every report, and reruns the saved bundles and a random sample. */
+  public void rerunReports(Random random) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Finding report : listReports()) {
+      files.add(exportBundle(report, ""));
+    }
+    Collections.shuffle(files, random);
+    files.addAll(0, savedBundles);
+    for (Path file :
+        files.subList(0, Math.min(savedBundles.size() + MAX_RERUN_COUNT, files.size()))) {
+      Bundle bundle = BundleFile.readBundle(file);
+      ProcessBuilder command =
+          Commands.buildProcess(
+              Release.getCurrent().getScript(), "replay", file, "--config", configurationFile);
+      int exitStatus =
+          Commands.awaitExit(
+              Commands.startProcess(command, configurationFile.resolveSibling("replay.log")));
+      clients
+          .recorder()
+          .addRerun(
+              new History.Rerun(
+                  file.getFileName().toString(),
+                  exitStatus,
+                  bundle.proof().schedule().size(),
+                  countMismatches(bundle.candidate())));
+    }
+  }
+
+  /** Exports a report now for a rerun at the end, and returns whether there is one. */
+  boolean saveFirstBundle() throws IOException {
+    List<Finding> reports = listReports();
+    return !reports.isEmpty() && savedBundles.add(exportBundle(reports.get(0), "saved-"));
+  }
+
+  private List<Finding> listReports() {
+    return clients.recorder().takeSnapshot().finalFindings().stream()
+        .filter(finding -> finding.state() == FindingState.CONFIRMED)
+        .toList();
+  }
+
+  private Path exportBundle(Finding report, String prefix) throws IOException {
+    Path directory = Files.createDirectories(configurationFile.resolveSibling("bundles"));
+    Path file =
+        Files.write(
+            directory.resolve(prefix + report.id() + BundleFile.EXTENSION),
+            clients.observer().downloadBundle(report.id()));
+    if (BundleFile.readBundle(file).candidate().traces().stream()
+        .flatMap(trace -> trace.events().stream())
+        .anyMatch(PlantedSecrets::containsSecret)) {
+      clients.recorder().addLeak(file.toString());
+    }
+    return file;
+  }
+
+  private int countMismatches(Candidate candidate) {
+    int count = 0;
+    for (EventId access : List.of(candidate.witness().first(), candidate.witness().second())) {
+      Set<Event> sent = clients.recorder().getSentEvents(access.traceId());
+      List<Event> stored =
+          candidate.findTrace(access.traceId()).map(Trace::events).orElse(List.of());
+      count +=
+          sent.size()
+              + stored.size()
+              - 2 * (int) stored.stream().distinct().filter(sent::contains).count();
+    }
+    return count;
+  }
+}
