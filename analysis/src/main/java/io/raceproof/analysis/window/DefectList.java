@@ -2,35 +2,41 @@ package io.raceproof.analysis.window;
 
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A list of defects that merges consecutive similar ones. Merging only widens. Not thread-safe. */
+/**
+ * One emitter's defects, with consecutive similar ones merged. Merging only widens. Not
+ * thread-safe.
+ */
 final class DefectList {
   /** Bounds how far merging spreads one defect's patterns in time. */
   private static final long MAX_MERGED_MICROS = 10 * Windows.LENGTH_MICROS;
 
   private final List<WindowDefect> defects = new ArrayList<>();
+  private final Map<WindowDefect.Scope, Integer> lastIndexByScope =
+      new EnumMap<>(WindowDefect.Scope.class);
 
   void addDefect(WindowDefect defect) {
-    int lastIndex = defects.size() - 1;
-    if (lastIndex >= 0 && isContinuation(defects.get(lastIndex), defect)) {
-      defects.set(lastIndex, mergeDefects(defects.get(lastIndex), defect));
+    Integer lastIndex = lastIndexByScope.get(defect.scope());
+    if (lastIndex != null && isContinuation(defects.get(lastIndex), defect)) {
+      defects.set(lastIndex, mergeDefects(List.of(defects.get(lastIndex), defect)));
     } else {
+      lastIndexByScope.put(defect.scope(), defects.size());
       defects.add(defect);
     }
   }
 
   void removeBefore(long micros) {
-    defects.removeIf(defect -> defect.endMicros() < micros);
+    if (defects.removeIf(defect -> defect.endMicros() < micros)) {
+      lastIndexByScope.clear();
+    }
   }
 
   List<WindowDefect> getDefects() {
@@ -38,30 +44,32 @@ final class DefectList {
   }
 
   /**
-   * Returns {@code defects} if there are at most {@code maxCount}. Otherwise those that share a
-   * window become one, which names one of their emitters.
+   * Returns {@code defects} if there are at most {@code maxCount}. Otherwise those with the same
+   * cause, scope and windows become one, which names one of their emitters. That changes the state
+   * of no window for any pattern, key or emitter.
    */
   static List<WindowDefect> compactDefects(List<WindowDefect> defects, int maxCount) {
     if (defects.size() <= maxCount) {
       return defects;
     }
-    record Kind(boolean keys, boolean openEnded, boolean permanent) {}
-    Map<Kind, Deque<WindowDefect>> merged = new LinkedHashMap<>();
-    for (WindowDefect defect :
-        defects.stream().sorted(Comparator.comparingLong(WindowDefect::startMicros)).toList()) {
-      Deque<WindowDefect> sameKind =
-          merged.computeIfAbsent(
-              new Kind(
-                  defect.scope() == WindowDefect.Scope.KEYS,
-                  defect.endMicros() == Long.MAX_VALUE,
-                  defect.permanent()),
-              unused -> new ArrayDeque<>());
-      boolean overlaps =
-          !sameKind.isEmpty()
-              && sameKind.getLast().endMicros() >= Windows.getStart(defect.startMicros());
-      sameKind.add(overlaps ? mergeDefects(sameKind.removeLast(), defect) : defect);
+    record GroupKey(
+        MissingEvidence.Cause cause,
+        WindowDefect.Scope scope,
+        long firstWindowMicros,
+        long lastWindowMicros) {}
+    Map<GroupKey, List<WindowDefect>> groups = new LinkedHashMap<>();
+    for (WindowDefect defect : defects) {
+      groups
+          .computeIfAbsent(
+              new GroupKey(
+                  defect.evidence().cause(),
+                  defect.scope(),
+                  Windows.getStart(defect.startMicros()),
+                  Windows.getStart(defect.endMicros())),
+              unused -> new ArrayList<>())
+          .add(defect);
     }
-    return merged.values().stream().flatMap(Deque::stream).toList();
+    return groups.values().stream().map(DefectList::mergeDefects).toList();
   }
 
   private static boolean isContinuation(WindowDefect earlier, WindowDefect later) {
@@ -75,33 +83,37 @@ final class DefectList {
             || earlier.ids().equals(later.ids()));
   }
 
-  private static WindowDefect mergeDefects(WindowDefect first, WindowDefect second) {
-    MissingEvidence evidence = first.evidence();
-    MissingEvidence other = second.evidence();
-    boolean sameEmitter = evidence.emitterId() == other.emitterId();
-    if (sameEmitter) {
-      evidence =
-          new MissingEvidence(
-              evidence.cause(),
-              evidence.emitterId(),
-              Math.min(evidence.firstSequence(), other.firstSequence()),
-              Math.max(evidence.lastSequence(), other.lastSequence()),
-              evidence.detail());
+  /** Merges defects of one cause and scope. */
+  private static WindowDefect mergeDefects(List<WindowDefect> group) {
+    WindowDefect first = group.get(0);
+    if (group.size() == 1) {
+      return first;
     }
-    boolean keepsScope =
-        first.scope() == second.scope()
-            && (sameEmitter || first.scope() == WindowDefect.Scope.KEYS);
+    MissingEvidence evidence = first.evidence();
     Set<Long> ids = new HashSet<>();
-    if (keepsScope) {
-      ids.addAll(first.ids());
-      ids.addAll(second.ids());
+    Set<Long> otherEmitterIds = new HashSet<>();
+    for (WindowDefect defect : group) {
+      ids.addAll(defect.ids());
+      MissingEvidence other = defect.evidence();
+      if (other.emitterId() == evidence.emitterId()) {
+        evidence =
+            new MissingEvidence(
+                evidence.cause(),
+                evidence.emitterId(),
+                Math.min(evidence.firstSequence(), other.firstSequence()),
+                Math.max(evidence.lastSequence(), other.lastSequence()),
+                evidence.detail());
+      } else {
+        otherEmitterIds.add(other.emitterId());
+      }
     }
     return new WindowDefect(
         evidence,
-        Math.min(first.startMicros(), second.startMicros()),
-        Math.max(first.endMicros(), second.endMicros()),
-        keepsScope ? first.scope() : WindowDefect.Scope.ALL,
+        group.stream().mapToLong(WindowDefect::startMicros).min().orElseThrow(),
+        group.stream().mapToLong(WindowDefect::endMicros).max().orElseThrow(),
+        first.scope(),
         ids,
-        first.permanent());
+        first.permanent(),
+        otherEmitterIds);
   }
 }

@@ -29,6 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class EmitterTimeline {
   private static final int MAX_UNWATCHED_COUNT = 32;
 
+  /** The events without any access after which a service counts as stateless. */
+  private static final int MIN_STATELESS_EVENT_COUNT = 100;
+
+  /**
+   * How long the silence of a service with unknown patterns affects all. Without a limit, one
+   * disconnected container would block every report.
+   */
+  private static final long MAX_ALL_PATTERNS_MICROS = 60_000_000;
+
   private final long emitterId;
   private final ReceivedBatches batches;
   private final DefectList gaps = new DefectList();
@@ -36,6 +45,7 @@ final class EmitterTimeline {
   private Set<Long> patternIds = new HashSet<>();
   private @Nullable RosterEntry rosterEntry;
   private long removedBeforeMicros;
+  private long statelessEventCount;
 
   EmitterTimeline(long emitterId, long deadlineMicros) {
     this.emitterId = emitterId;
@@ -63,6 +73,12 @@ final class EmitterTimeline {
       return;
     }
     addPatterns(receipt.patternIds());
+    if (patternIds.isEmpty()) {
+      statelessEventCount += receipt.header().eventCount();
+      if (statelessEventCount >= MIN_STATELESS_EVENT_COUNT) {
+        patternIds.add(ServicePatterns.STATELESS_PATTERN_ID);
+      }
+    }
     for (Gap gap : receipt.header().gaps()) {
       addPatterns(gap.patternIds());
       String cause = gap.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ');
@@ -130,10 +146,12 @@ final class EmitterTimeline {
     for (ReceivedBatches.Run run : batches.getRuns()) {
       BatchReceipt first = run.first();
       if (first.getSequence() == 0) {
-        addLateBatch(
-            defects, new Seal(getStartMicros(first.getSealMicros()), List.of(), false), 0, first);
+        addLateRun(
+            defects,
+            new Seal(getStartMicros(first.getSealMicros()), List.of(), false),
+            List.of(first));
       } else if (first.header().createdMicros() >= fromMicros) {
-        addOpenRange(
+        addUnknownRange(
             defects,
             createEvidence(
                 Cause.MISSING_BATCH,
@@ -156,7 +174,7 @@ final class EmitterTimeline {
           endMicros == Long.MAX_VALUE
               ? "has not sealed this time"
               : "ended without sealing, so an unknown number of events is lost";
-      addOpenRange(
+      addUnknownRange(
           defects, createEvidence(Cause.UNSEALED, nextSequence, -1, detail), seal, endMicros);
     }
     defects.removeBefore(fromMicros);
@@ -214,19 +232,38 @@ final class EmitterTimeline {
         List.copyOf(unwatched.values()));
   }
 
+  /** Adds the defects of batches that follow {@code seal} and have not arrived. */
+  private void addUnknownRange(
+      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
+    boolean known = !patternIds.isEmpty() && patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT;
+    if (!known && seal.throughMicros() <= endMicros) {
+      defects.addDefect(
+          new WindowDefect(
+              evidence,
+              seal.throughMicros(),
+              Math.min(endMicros, seal.throughMicros() + MAX_ALL_PATTERNS_MICROS),
+              Scope.ALL,
+              Set.of(),
+              false));
+    }
+    addOpenRange(defects, evidence, seal, endMicros, patternIds);
+  }
+
   /** Adds what {@code seal} leaves open, through {@code endMicros}. */
   private void addOpenRange(
-      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
+      DefectList defects,
+      MissingEvidence evidence,
+      Seal seal,
+      long endMicros,
+      Set<Long> affectedPatternIds) {
     if (seal.throughMicros() <= endMicros) {
-      boolean known =
-          !patternIds.isEmpty() && patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT;
       defects.addDefect(
           new WindowDefect(
               evidence,
               seal.throughMicros(),
               endMicros,
-              known ? Scope.PATTERNS : Scope.ALL,
-              known ? Set.copyOf(patternIds) : Set.of(),
+              Scope.PATTERNS,
+              Set.copyOf(affectedPatternIds),
               false));
     }
     for (Seal.InFlightAccess access : seal.inFlight()) {
@@ -257,28 +294,32 @@ final class EmitterTimeline {
               && receipt.getSealMicros() <= batches.getLateThroughMicros(receipt);
       if (!continues) {
         if (receipt.header().createdMicros() >= fromMicros) {
-          addLateBatch(
+          addLateRun(
               defects,
               late.get(first).previousSeal(),
-              late.get(first).receipt().getSequence(),
-              receipt);
+              late.subList(first, last + 1).stream()
+                  .map(ReceivedBatches.LateBatch::receipt)
+                  .toList());
         }
         first = last + 1;
       }
     }
   }
 
-  private void addLateBatch(
-      DefectList defects, Seal previousSeal, long firstSequence, BatchReceipt receipt) {
+  private void addLateRun(DefectList defects, Seal previousSeal, List<BatchReceipt> receipts) {
+    BatchReceipt last = receipts.get(receipts.size() - 1);
+    Set<Long> affectedPatternIds = new HashSet<>(patternIds);
+    receipts.forEach(receipt -> affectedPatternIds.addAll(receipt.patternIds()));
     addOpenRange(
         defects,
         createEvidence(
             Cause.LATE_BATCH,
-            firstSequence,
-            receipt.getSequence(),
+            receipts.get(0).getSequence(),
+            last.getSequence(),
             "has batches that arrived after the window deadline"),
         previousSeal,
-        Math.min(receipt.header().createdMicros(), batches.getLateThroughMicros(receipt)));
+        Math.min(last.header().createdMicros(), batches.getLateThroughMicros(last)),
+        affectedPatternIds);
   }
 
   private void addPatterns(Set<Long> ids) {

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * thread-safe.
  */
 public final class SealAggregator {
-  private static final int MAX_DEFECT_COUNT = 256;
+  private static final int MAX_DEFECT_COUNT = 64;
 
   /** An emitter this far behind stops holding up the windows of unrelated patterns. */
   private static final long SILENCE_MICROS = 3_000_000;

@@ -34,19 +34,23 @@ public record WindowView(Coverage coverage, long expiredBeforeMicros) {
     if (defects.isEmpty()) {
       return new Completeness(Completeness.State.COMPLETE, List.of());
     }
-    List<MissingEvidence> evidence =
+    // A gap decides the state at once, but the evidence must also name any batch that will be late.
+    if (defects.stream()
+        .anyMatch(
+            defect ->
+                !defect.permanent()
+                    && Windows.getEnd(Math.max(from, defect.startMicros()))
+                        >= expiredBeforeMicros)) {
+      return new Completeness(Completeness.State.OPEN, List.of());
+    }
+    return new Completeness(
+        Completeness.State.INCOMPLETE,
         defects.stream()
-            .filter(
-                defect ->
-                    defect.permanent()
-                        || Windows.getEnd(Math.max(from, defect.startMicros()))
-                            < expiredBeforeMicros)
             .map(WindowDefect::evidence)
             .distinct()
+            .sorted(MissingEvidence.DISPLAY_ORDER)
             .limit(MAX_EVIDENCE_COUNT)
-            .toList();
-    return new Completeness(
-        evidence.isEmpty() ? Completeness.State.OPEN : Completeness.State.INCOMPLETE, evidence);
+            .toList());
   }
 
   /** Returns this view with only the defects that {@code isRelevant} accepts. */

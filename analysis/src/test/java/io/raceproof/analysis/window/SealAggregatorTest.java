@@ -92,6 +92,32 @@ class SealAggregatorTest {
   }
 
   @Test
+  void evidenceNamesAMissingBatchBeforeManyGaps() {
+    addBatches(0, 3);
+    addBatches(5, 29);
+    addEmittersWithGaps(20);
+
+    assertThat(getView(110).judgeWindows(104 * SECOND, 104 * SECOND, defect -> true).state())
+        .isEqualTo(State.OPEN);
+    assertThat(
+            getView(130).judgeWindows(104 * SECOND, 104 * SECOND, defect -> true).missingEvidence())
+        .first()
+        .returns(Cause.MISSING_BATCH, MissingEvidence::cause);
+  }
+
+  @Test
+  void compactionKeepsTheAffectedPatternsAndEmitters() {
+    addBatches(0, 29);
+    addEmittersWithGaps(1000);
+
+    assertThat(getView(130).coverage().defects())
+        .singleElement()
+        .matches(defect -> defect.affectsEmitter(1500) && !defect.affectsEmitter(EMITTER_ID));
+    assertThat(judgeSecond(104, 1500, 130).state()).isEqualTo(State.INCOMPLETE);
+    assertThat(judgeSecond(104, PATTERN_ID, 130).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
   void inFlightAccessHoldsOnlyItsKeyOpen() {
     seals.addReceipt(
         createReceipt(
@@ -179,6 +205,27 @@ class SealAggregatorTest {
     aggregator.setRoster(List.of(new RosterEntry(REGISTRATION, null)), List.of());
     aggregator.confirmRoster(1000 * SECOND);
     return aggregator;
+  }
+
+  /**
+   * Adds emitters with ids from 1000, each with a gap in second 104 for the pattern with its id.
+   */
+  private void addEmittersWithGaps(int emitterCount) {
+    for (long id = 1000; id < 1000 + emitterCount; id++) {
+      Gap gap =
+          new Gap(Gap.Cause.BUFFER_FULL, 104 * SECOND, 104 * SECOND + id, 1, Set.of(id), false);
+      BatchHeader header =
+          new BatchHeader(
+              new BatchId(id, 0),
+              0,
+              0,
+              105 * SECOND,
+              new Seal(105 * SECOND, List.of(), true),
+              List.of(gap),
+              new EmitterLedger(1, 0, 0, 0, 1, 0),
+              List.of());
+      seals.addReceipt(new BatchReceipt(header, 105 * SECOND, Set.of()));
+    }
   }
 
   private void addBatches(long firstSequence, long lastSequence) {

@@ -7,14 +7,15 @@ import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.witness.Witness;
+import io.raceproof.protocol.witness.MissingEvidence;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -47,17 +48,15 @@ final class CandidateAssembler {
   private final Worker worker;
   private final LookupClient lookups;
   private final Supplier<WindowView> views;
-  private final Consumer<Witness> onIncomplete;
+  private final BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete;
   private final Set<Job> jobs = new LinkedHashSet<>();
 
-  /**
-   * {@code onIncomplete} gets each witness that was offered as complete and whose traces were not.
-   */
+  /** {@code onIncomplete} gets the offer and the missing evidence of each incomplete candidate. */
   CandidateAssembler(
       Platform platform,
       LookupClient lookups,
       Supplier<WindowView> views,
-      Consumer<Witness> onIncomplete) {
+      BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete) {
     this.platform = platform;
     this.worker = platform.createWorker("submit");
     this.lookups = lookups;
@@ -118,8 +117,8 @@ final class CandidateAssembler {
       job.nextLookupMicros =
           now + Math.min(MAX_RETRY_MICROS, 100_000 + (now - job.acceptedMicros) / 3);
     } else {
-      if (job.assembly.getOffer().complete() && !candidate.missingEvidence().isEmpty()) {
-        onIncomplete.accept(candidate.witness());
+      if (!candidate.missingEvidence().isEmpty()) {
+        onIncomplete.accept(job.assembly.getOffer(), candidate.missingEvidence());
       }
       submitCandidate(job, candidate);
     }

@@ -106,7 +106,7 @@ final class CandidateAssembly {
   @Nullable Candidate findCandidate(WindowView view, List<PatternUsage> patternUsages) {
     List<Trace> traces = new ArrayList<>(closure.listRequiredTraces());
     List<Completeness> parts =
-        new ArrayList<>(List.of(TraceCompleteness.judgeWitness(offer.witness(), view)));
+        new ArrayList<>(List.of(TraceCompleteness.judgeWitness(offer.witness(), view, traces)));
     traces.forEach(trace -> parts.add(judgeTrace(trace, view)));
     Set<MissingEvidence> missing = new LinkedHashSet<>();
     parts.forEach(part -> missing.addAll(part.missingEvidence()));

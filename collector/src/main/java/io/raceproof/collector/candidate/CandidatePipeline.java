@@ -9,6 +9,8 @@ import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.MissingEvidence.Cause;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +36,8 @@ public final class CandidatePipeline {
   private static final int MAX_OFFER_COUNT = 256;
   private static final int MAX_ASSEMBLY_COUNT = 256;
   private static final long RETRY_MICROS = 1_000_000;
+  private static final Set<Cause> PERMANENT_CAUSES =
+      Set.of(Cause.GAP, Cause.EVICTED, Cause.INDETERMINATE_WRITE, Cause.UNRECORDED_WRITE);
 
   private record QueueKey(Signature signature, long classId, Anomaly anomaly) {}
 
@@ -56,12 +61,7 @@ public final class CandidatePipeline {
     this.settings = settings;
     this.views = views;
     this.worker = platform.createWorker("offer");
-    this.assembler =
-        new CandidateAssembler(
-            platform,
-            lookups,
-            views,
-            witness -> getQueue(witness).retryBy(getNowMicros() + RETRY_MICROS));
+    this.assembler = new CandidateAssembler(platform, lookups, views, this::retryWitness);
   }
 
   public void addWitness(Witness witness, long occurrenceCount) {
@@ -71,7 +71,10 @@ public final class CandidatePipeline {
   /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
   public long getEarliestAwaitedMicros() {
     long now = getNowMicros();
-    return getEarliestMicros(queue -> queue.isDue(now));
+    return queues.values().stream()
+        .filter(queue -> queue.isDue(now))
+        .mapToLong(WitnessQueue::getEarliestAwaitedMicros)
+        .reduce(assembler.getEarliestMicros(), Math::min);
   }
 
   /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
@@ -144,6 +147,26 @@ public final class CandidatePipeline {
           LOGGER.debug("Offering {} witnesses failed", offers.size(), failure);
           platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);
         });
+  }
+
+  /**
+   * Keeps a witness whose evidence may still arrive: the only holder of a batch may rejoin, and a
+   * running request may end.
+   */
+  private void retryWitness(WitnessOffer offer, List<MissingEvidence> missingEvidence) {
+    Witness witness = offer.witness();
+    WitnessQueue queue = getQueue(witness);
+    long delayMicros = RETRY_MICROS;
+    if (offer.complete()) {
+      queue.retryBy(getNowMicros() + RETRY_MICROS);
+      // Only a lookup shows whether its traces have become whole, so the attempts back off.
+      delayMicros += (platform.scheduler().getWallMicros() - witness.endMicros()) / 4;
+    }
+    if (!missingEvidence.stream()
+        .map(MissingEvidence::cause)
+        .allMatch(PERMANENT_CAUSES::contains)) {
+      queue.addRetry(witness, getNowMicros() + delayMicros);
+    }
   }
 
   private void applyDecisions(List<WitnessOffer> offers, List<OfferDecision> decisions) {

@@ -3,6 +3,7 @@ package io.raceproof.collector.candidate;
 import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -27,15 +28,31 @@ final class TraceCompleteness {
 
   private TraceCompleteness() {}
 
+  /** Judges a witness before its traces are known. */
   static Completeness judgeWitness(Witness witness, WindowView view) {
+    return judgeWitness(witness, view, List.of());
+  }
+
+  /**
+   * Judges a witness. If its signature merges many key patterns, {@code traces} reveal the actual
+   * ones.
+   */
+  static Completeness judgeWitness(Witness witness, WindowView view, List<Trace> traces) {
     long patternId = witness.signature().patternId();
+    Set<Long> tracePatternIds =
+        patternId == Signature.ANY_PATTERN
+            ? listPatternIds(traces.stream().flatMap(trace -> trace.events().stream()).toList())
+            : Set.of();
     Completeness windows =
         view.judgeWindows(
             witness.startMicros(),
             witness.endMicros(),
             defect ->
-                defect.affectsResource(patternId, witness.keyHash())
-                    || (patternId == Signature.ANY_PATTERN && defect.affectsAnyPattern()));
+                (patternId == Signature.ANY_PATTERN
+                        && defect.scope() == WindowDefect.Scope.PATTERNS)
+                    ? defect.ids().size() >= ServicePatterns.MAX_PATTERN_COUNT
+                        || !Collections.disjoint(defect.ids(), tracePatternIds)
+                    : defect.affectsResource(patternId, witness.keyHash()));
     return windows.state() == Completeness.State.COMPLETE && !witness.missingEvidence().isEmpty()
         ? new Completeness(Completeness.State.INCOMPLETE, witness.missingEvidence())
         : windows;
@@ -58,7 +75,7 @@ final class TraceCompleteness {
             switch (defect.scope()) {
               case ALL -> true;
               case PATTERNS ->
-                  emitterIds.contains(defect.evidence().emitterId())
+                  emitterIds.stream().anyMatch(defect::affectsEmitter)
                       || !Collections.disjoint(patternIds, defect.ids());
               case KEYS -> false;
             });

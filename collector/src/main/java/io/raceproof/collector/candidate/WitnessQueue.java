@@ -8,7 +8,9 @@ import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ final class WitnessQueue {
   /** One witness per window, for longer than the default window deadline. */
   private static final int MAX_WITNESS_COUNT = 20;
 
+  private static final int MAX_RETRY_COUNT = 4;
+
   /**
    * How long the controller may defer a class whose witnesses were already old when they were
    * found.
@@ -28,6 +32,13 @@ final class WitnessQueue {
   private static final long MIN_OFFER_MICROS = 60_000_000;
 
   private final List<Witness> witnesses = new ArrayList<>();
+
+  /**
+   * Witnesses of incomplete candidates whose evidence may still arrive, with the monotonic time of
+   * their next attempt. They do not pin the log.
+   */
+  private final Map<Witness, Long> retries = new LinkedHashMap<>();
+
   private long occurrenceCount;
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
@@ -66,11 +77,17 @@ final class WitnessQueue {
   }
 
   boolean isEmpty() {
-    return witnesses.isEmpty();
+    return witnesses.isEmpty() && retries.isEmpty();
   }
 
   long getEarliestStartMicros() {
     return witnesses.stream().mapToLong(Witness::startMicros).min().orElse(Long.MAX_VALUE);
+  }
+
+  long getEarliestAwaitedMicros() {
+    return retries.keySet().stream()
+        .mapToLong(Witness::startMicros)
+        .reduce(getEarliestStartMicros(), Math::min);
   }
 
   /** Returns an offer of the newest complete witness, or else of an incomplete one, or null. */
@@ -84,6 +101,13 @@ final class WitnessQueue {
       }
       if (state == Completeness.State.INCOMPLETE && monotonicMicros >= nextIncompleteOfferMicros) {
         incompleteOffer = new WitnessOffer(witness, false, occurrenceCount);
+      }
+    }
+    for (Map.Entry<Witness, Long> retry : retries.entrySet()) {
+      if (monotonicMicros >= retry.getValue()
+          && TraceCompleteness.judgeWitness(retry.getKey(), view).state()
+              == Completeness.State.COMPLETE) {
+        return new WitnessOffer(retry.getKey(), true, occurrenceCount);
       }
     }
     return incompleteOffer;
@@ -103,7 +127,16 @@ final class WitnessQueue {
     }
     if (decision.accepted()) {
       witnesses.remove(offer.witness());
+      retries.remove(offer.witness());
     }
+  }
+
+  /** Offers {@code witness} again from {@code monotonicMicros}, once its windows are complete. */
+  void addRetry(Witness witness, long monotonicMicros) {
+    if (retries.size() == MAX_RETRY_COUNT) {
+      retries.remove(retries.keySet().iterator().next());
+    }
+    retries.put(witness, monotonicMicros);
   }
 
   /** Shortens the backoff of an offer whose candidate turned out to be incomplete. */
@@ -128,6 +161,7 @@ final class WitnessQueue {
   }
 
   void removeWitnessesBefore(long micros, long monotonicMicros) {
+    retries.keySet().removeIf(witness -> witness.startMicros() < micros);
     if (!isRecentlyOffered(monotonicMicros)) {
       witnesses.removeIf(witness -> witness.startMicros() < micros);
     }

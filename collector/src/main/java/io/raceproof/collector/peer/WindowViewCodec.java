@@ -38,6 +38,7 @@ final class WindowViewCodec {
     writer.writeEnum(defect.scope());
     writer.writeList(defect.ids(), writer::writeLong);
     writer.writeBoolean(defect.permanent());
+    writer.writeList(defect.otherEmitterIds(), writer::writeLong);
   }
 
   private static WindowDefect readDefect(ByteReader reader) {
@@ -54,6 +55,7 @@ final class WindowViewCodec {
         reader.readLong(),
         reader.readEnum(WindowDefect.Scope.values()),
         Set.copyOf(reader.readList(reader::readLong)),
-        reader.readBoolean());
+        reader.readBoolean(),
+        Set.copyOf(reader.readList(reader::readLong)));
   }
 }

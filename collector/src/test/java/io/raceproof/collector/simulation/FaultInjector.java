@@ -19,6 +19,7 @@ final class FaultInjector {
     FULL_DISK,
     SLOW_DISK,
     CLUSTER_POWER_LOSS,
+    EMPTY_DISK_AND_PAUSED_PEER,
     COLLECTOR_PAUSE,
     COLLECTOR_CLOCK_JUMP,
     COLLECTOR_PARTITION,
@@ -89,6 +90,13 @@ final class FaultInjector {
               down ->
                   cluster.collectors.forEach(
                       down ? SimulatedCollector::losePower : SimulatedCollector::startProcess));
+      case EMPTY_DISK_AND_PAUSED_PEER -> {
+        SimulatedCollector peer =
+            cluster.collectors.get(
+                (cluster.collectors.indexOf(collector) + 1) % cluster.collectors.size());
+        crashCollector(collector, collector::installEmptyDisk).run();
+        yield toggleFault(peer.process::setPaused);
+      }
       case COLLECTOR_PAUSE -> toggleFault(collector.process::setPaused);
       case COLLECTOR_CLOCK_JUMP ->
           toggleFault(

@@ -8,15 +8,14 @@ import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -41,8 +40,8 @@ final class PromiseChecker {
   private final Map<EventId, History.SentBatch> batchesByEvent = new HashMap<>();
   private final Map<Long, List<Event>> eventsByTrace;
 
-  /** The emitter id and key hash of each in-flight access in a delivered seal. */
-  private final Set<List<Long>> announcedAccesses = new HashSet<>();
+  private final Map<Long, List<History.SentBatch>> batchesByEmitter;
+  private final Map<Long, List<Event>> eventsByEmitter;
 
   PromiseChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -55,18 +54,12 @@ final class PromiseChecker {
                 sent.batch
                     .decodeEvents()
                     .forEach(event -> batchesByEvent.put(event.getId(), sent)));
-    history.batches.values().stream()
-        .filter(sent -> sent.firstDeliveredMicros != Long.MAX_VALUE)
-        .map(sent -> sent.batch.header())
-        .forEach(
-            header ->
-                header
-                    .seal()
-                    .inFlight()
-                    .forEach(
-                        access ->
-                            announcedAccesses.add(
-                                List.of(header.id().emitterId(), access.keyHash()))));
+    batchesByEmitter =
+        history.batches.values().stream()
+            .collect(Collectors.groupingBy(sent -> sent.batch.header().id().emitterId()));
+    eventsByEmitter =
+        history.emittedEvents.stream()
+            .collect(Collectors.groupingBy(event -> event.origin().emitterId()));
     eventsByTrace =
         history.emittedEvents.stream()
             .collect(Collectors.groupingBy(event -> event.position().traceId()));
@@ -182,16 +175,16 @@ final class PromiseChecker {
       boolean inWindows =
           windowEndMicros >= witness.startMicros()
               && windowEndMicros <= Windows.getEnd(witness.endMicros());
+      long deadlineMicros = windowEndMicros + DEADLINE_MICROS + CLOCK_ERROR_MICROS;
       if (inWindows
           && !event.accesses().isEmpty()
-          && !isInFlightOnAnotherKey(event, witness)
+          && KeyPattern.hashPattern(event.accesses().get(0).resource().key())
+              == witness.signature().patternId()
+          && !isInFlightOnAnotherKey(event, witness, deadlineMicros)
           && cluster.controller.getRegisteredMicros(event.origin().emitterId())
               < windowEndMicros - CLOCK_ERROR_MICROS
           && findBatch(event)
-              .filter(
-                  sent ->
-                      sent.firstDeliveredMicros
-                          <= windowEndMicros + DEADLINE_MICROS + CLOCK_ERROR_MICROS)
+              .filter(sent -> sent.firstDeliveredMicros <= deadlineMicros)
               .isEmpty()) {
         reportViolation(
             COMPLETENESS,
@@ -204,11 +197,19 @@ final class PromiseChecker {
     }
   }
 
-  /** An access that a seal has announced holds only its own key open. */
-  private boolean isInFlightOnAnotherKey(Event event, Witness witness) {
+  /**
+   * An access holds only its own key open if a seal delivered by {@code deadlineMicros} lists it.
+   */
+  private boolean isInFlightOnAnotherKey(Event event, Witness witness, long deadlineMicros) {
     long keyHash = event.accesses().get(0).resource().hashKey();
     return keyHash != witness.keyHash()
-        && announcedAccesses.contains(List.of(event.origin().emitterId(), keyHash));
+        && batchesByEmitter.getOrDefault(event.origin().emitterId(), List.of()).stream()
+            .filter(sent -> sent.firstDeliveredMicros <= deadlineMicros)
+            .flatMap(sent -> sent.batch.header().seal().inFlight().stream())
+            .anyMatch(
+                access ->
+                    access.keyHash() == keyHash
+                        && access.startMicros() <= event.position().startMicros());
   }
 
   private void checkLossIsOpen(SimulatedEmitter emitter) {
@@ -224,17 +225,13 @@ final class PromiseChecker {
       reportViolation(COMPLETENESS, "the running " + emitter.host + " was retired");
     }
     List<Gap> gaps =
-        history.batches.values().stream()
-            .filter(
-                sent -> sent.isAcknowledged() && sent.batch.header().id().emitterId() == emitterId)
+        batchesByEmitter.getOrDefault(emitterId, List.of()).stream()
+            .filter(History.SentBatch::isAcknowledged)
             .flatMap(sent -> sent.batch.header().gaps().stream())
             .toList();
     long acknowledgedCount = 0;
     long lostCount = 0;
-    for (Event event :
-        history.emittedEvents.stream()
-            .filter(event -> event.origin().emitterId() == emitterId)
-            .toList()) {
+    for (Event event : eventsByEmitter.getOrDefault(emitterId, List.of())) {
       long micros = event.position().startMicros();
       if (findBatch(event).filter(History.SentBatch::isAcknowledged).isPresent()) {
         acknowledgedCount += event.kind().eventCount();

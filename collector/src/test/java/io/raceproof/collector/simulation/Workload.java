@@ -23,6 +23,12 @@ final class Workload {
   /** An emitter that takes part in no race. */
   @Nullable SimulatedEmitter excludedEmitter;
 
+  /** How long a race's requests continue after their writes. */
+  long responseDelayMicros;
+
+/** Races use only this many of the running emitters, the oldest ones. */
+int racingEmitterCount = Integer.MAX_VALUE;
+
   private final SimulatedCluster cluster;
 
   Workload(SimulatedCluster cluster) {
@@ -41,6 +47,10 @@ final class Workload {
 
   /** Emits a request that only reads a key of the races' pattern. */
   void emitRead(SimulatedEmitter emitter, Bytes body) {
+    emitRead(emitter, "stock:", body);
+  }
+
+  void emitRead(SimulatedEmitter emitter, String keyPrefix, Bytes body) {
     long startMicros = emitter.readMicros();
     TraceBuilder trace =
         new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /stock");
@@ -48,17 +58,23 @@ final class Workload {
     emitter.emitEvent(
         trace.createCommand(
             endStep(emitter, startMicros, 1),
-            "stock:" + cluster.queue.random.nextInt(100_000, 900_000),
+            keyPrefix + cluster.queue.random.nextInt(100_000, 900_000),
             AccessType.READ));
     emitter.emitEvent(
         trace.createEvent(
             EventKind.ENTRY, endStep(emitter, startMicros, 0), body, List.of(), List.of()));
   }
 
-  private long startRequest(String key, String endpoint) {
+  /** Emits a request that accesses no store. */
+void emitStatelessRequest(SimulatedEmitter emitter) {
+long startMicros = emitter.readMicros();
+emitter.emitEvent(new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /page").createMessage(EventKind.ENTRY, endStep(emitter, startMicros, 0)));
+}
+
+private long startRequest(String key, String endpoint) {
     List<SimulatedEmitter> emitters =
         cluster.listRunningEmitters().stream()
-            .filter(emitter -> emitter != excludedEmitter)
+            .filter(emitter -> emitter != excludedEmitter).limit(racingEmitterCount)
             .toList();
     SimulatedEmitter caller = cluster.drawElement(emitters);
     SimulatedEmitter callee = cluster.drawElement(emitters);
@@ -83,8 +99,11 @@ final class Workload {
                     trace.createMessage(EventKind.ENTRY, endStep(callee, entryMicros, 1, 0)));
                 caller.emitEvent(
                     trace.createMessage(EventKind.CALL, endStep(caller, callMicros, 1)));
-                caller.emitEvent(
-                    trace.createMessage(EventKind.ENTRY, endStep(caller, callMicros, 0)));
+                cluster.queue.scheduleTask(
+                    responseDelayMicros,
+                    () ->
+                        caller.emitEvent(
+                            trace.createMessage(EventKind.ENTRY, endStep(caller, callMicros, 0))));
               });
         });
     return trace.traceId();

@@ -4,7 +4,6 @@ import io.raceproof.controller.state.Roster;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -17,7 +16,7 @@ final class MissingEvidenceText {
   static String describeAll(Roster roster, List<MissingEvidence> evidence) {
     List<String> descriptions =
         evidence.stream()
-            .sorted(Comparator.comparing(missing -> missing.emitterId() == 0))
+            .sorted(MissingEvidence.DISPLAY_ORDER)
             .map(missing -> describeEvidence(roster, missing))
             .distinct()
             .toList();

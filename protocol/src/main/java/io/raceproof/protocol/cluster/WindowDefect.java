@@ -5,11 +5,12 @@ import io.raceproof.protocol.witness.Signature;
 import java.util.Set;
 
 /**
- * A time range, inclusive at both ends, in which one emitter's accesses are missing or late.
+ * A time range, inclusive at both ends, in which an emitter's accesses are missing or late.
  *
  * @param endMicros {@link Long#MAX_VALUE} if the range is open
  * @param ids pattern ids or key hashes, according to {@code scope}
  * @param permanent false if a batch that arrives before the window's deadline removes the defect
+ * @param otherEmitterIds emitters with the same defect besides the one that {@code evidence} names
  */
 public record WindowDefect(
     MissingEvidence evidence,
@@ -17,7 +18,18 @@ public record WindowDefect(
     long endMicros,
     Scope scope,
     Set<Long> ids,
-    boolean permanent) {
+    boolean permanent,
+    Set<Long> otherEmitterIds) {
+  public WindowDefect(
+      MissingEvidence evidence,
+      long startMicros,
+      long endMicros,
+      Scope scope,
+      Set<Long> ids,
+      boolean permanent) {
+    this(evidence, startMicros, endMicros, scope, ids, permanent, Set.of());
+  }
+
   /** The resources that a defect affects. */
   public enum Scope {
     ALL,
@@ -40,5 +52,9 @@ public record WindowDefect(
 
   public boolean affectsAnyPattern() {
     return scope == Scope.ALL || (scope == Scope.PATTERNS && !ids.isEmpty());
+  }
+
+  public boolean affectsEmitter(long emitterId) {
+    return evidence.emitterId() == emitterId || otherEmitterIds.contains(emitterId);
   }
 }

@@ -1,5 +1,7 @@
 package io.raceproof.protocol.witness;
 
+import java.util.Comparator;
+
 /**
  * Why a candidate is incomplete.
  *
@@ -9,6 +11,15 @@ package io.raceproof.protocol.witness;
  */
 public record MissingEvidence(
     Cause cause, long emitterId, long firstSequence, long lastSequence, String detail) {
+  /**
+   * Late and missing batches first, so that a truncated list omits gap records and anonymous
+   * causes.
+   */
+  public static final Comparator<MissingEvidence> DISPLAY_ORDER =
+      Comparator.comparing((MissingEvidence evidence) -> evidence.emitterId == 0)
+          .thenComparing(evidence -> evidence.cause == Cause.GAP)
+          .thenComparing(evidence -> evidence.cause != Cause.LATE_BATCH);
+
   public enum Cause {
     MISSING_BATCH,
     LATE_BATCH,
