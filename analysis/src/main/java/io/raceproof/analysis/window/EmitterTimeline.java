@@ -139,7 +139,7 @@ final class EmitterTimeline {
     return Math.max(retirement.atMicros(), getSealedThroughMicros() + Windows.LENGTH_MICROS);
   }
 
-  List<WindowDefect> listDefects(long fromMicros) {
+  List<WindowDefect> listDefects(long fromMicros, boolean replaying) {
     DefectList defects = new DefectList();
     Seal seal = new Seal(getStartMicros(0), List.of(), false);
     long nextSequence = 0;
@@ -159,7 +159,8 @@ final class EmitterTimeline {
                 first.getSequence() - 1,
                 "has batches that did not arrive"),
             seal,
-            first.header().createdMicros());
+            first.header().createdMicros(),
+            replaying);
       }
       seal = run.last().header().seal();
       nextSequence = run.last().getSequence() + 1;
@@ -175,7 +176,11 @@ final class EmitterTimeline {
               ? "has not sealed this time"
               : "ended without sealing, so an unknown number of events is lost";
       addUnknownRange(
-          defects, createEvidence(Cause.UNSEALED, nextSequence, -1, detail), seal, endMicros);
+          defects,
+          createEvidence(Cause.UNSEALED, nextSequence, -1, detail),
+          seal,
+          endMicros,
+          replaying);
     }
     defects.removeBefore(fromMicros);
     return defects.getDefects();
@@ -234,14 +239,16 @@ final class EmitterTimeline {
 
   /** Adds the defects of batches that follow {@code seal} and have not arrived. */
   private void addUnknownRange(
-      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
+      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros, boolean replaying) {
     boolean known = !patternIds.isEmpty() && patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT;
     if (!known && seal.throughMicros() <= endMicros) {
       defects.addDefect(
           new WindowDefect(
               evidence,
               seal.throughMicros(),
-              Math.min(endMicros, seal.throughMicros() + MAX_ALL_PATTERNS_MICROS),
+              replaying
+                  ? endMicros
+                  : Math.min(endMicros, seal.throughMicros() + MAX_ALL_PATTERNS_MICROS),
               Scope.ALL,
               Set.of(),
               false));

@@ -37,6 +37,7 @@ public final class SealAggregator {
   private Set<Long> rosterIds = Set.of();
   private long rosterReadMicros;
   private long evictedBeforeMicros;
+  private boolean replaying;
 
   public SealAggregator(long deadlineMicros) {
     this.deadlineMicros = deadlineMicros;
@@ -57,6 +58,15 @@ public final class SealAggregator {
       rosterIds.add(origin.emitterId());
       getTimeline(origin.emitterId()).setRosterEntry(entry, getPatternIds(origin.service()));
     }
+  }
+
+  /** Sets whether old receipts are outstanding, so that the start of a silence is unknown. */
+  public void setReplaying(boolean replaying) {
+    this.replaying = replaying;
+  }
+
+  public boolean isReplaying() {
+    return replaying;
   }
 
   /** Records that the roster was current at {@code readMicros}. No later time is covered. */
@@ -100,7 +110,7 @@ public final class SealAggregator {
               true));
     }
     for (EmitterTimeline timeline : timelines.values()) {
-      timeline.listDefects(fromMicros).stream()
+      timeline.listDefects(fromMicros, replaying).stream()
           .filter(defect -> defect.startMicros() < throughMicros)
           .forEach(defects::add);
     }

@@ -191,11 +191,13 @@ public final class CollectorNode {
 
   private void broadcastProgress() {
     long processedMicros = shuffler.getProcessedMicros();
+    long replayedMicros = shuffler.getReplayedMicros();
     long sealedMicros = owner.getSealedMicros();
     formerWatermark.recordSeal(sealedMicros);
     long neededMicros =
         Math.min(
-            peers.getMinimum(PeerMessage.Progress::sealedMicros),
+            Math.min(
+                peers.getMinimum(PeerMessage.Progress::sealedMicros), peers.getReplayedMicros()),
             candidates.getEarliestPinnedMicros());
     boolean repairing = replicator.isRepairing();
     PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
@@ -205,6 +207,7 @@ public final class CollectorNode {
           new PeerMessage.Progress(
               peers.getEpoch(),
               processedMicros,
+              replayedMicros,
               sealedMicros,
               neededMicros,
               formerWatermark.getBoundMicros(),
@@ -241,14 +244,15 @@ public final class CollectorNode {
             ingestor.getAcknowledgedEventCount(),
             shuffler.getPendingEventCount(),
             TimeUnit.MICROSECONDS.toMillis(
-                scheduler.getWallMicros() - shuffler.getProcessedMicros()),
+                scheduler.getWallMicros()
+                    - Math.min(shuffler.getProcessedMicros(), shuffler.getReplayedMicros())),
             log.getStoredBytes(),
             log.getWrittenBytes(),
             admission.isSampling(),
             refusal == null ? "" : refusal.getDescription());
     long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
     List<WindowDefect> defects =
-        new ArrayList<>(addEviction(owner.getView(recentMicros)).coverage().defects());
+        new ArrayList<>(addEviction(owner.getStatusView(recentMicros)).coverage().defects());
     defects.addAll(lateAccesses.listDefects());
     boolean drained =
         peers.isSelfDraining()
@@ -260,7 +264,7 @@ public final class CollectorNode {
     return new CollectorStatus(
         ingestion,
         windowCounter.getCounts(),
-        owner.getSeals().listProgress(),
+        owner.listProgress(),
         ingestor.listAcknowledgedByEmitter(),
         defects,
         shards.listHotKeys(),

@@ -154,6 +154,7 @@ public final class PeerCodec {
   private static void writeProgress(ByteWriter writer, PeerMessage.Progress progress) {
     writer.writeVarLong(progress.epoch());
     writer.writeLong(progress.processedMicros());
+    writer.writeLong(progress.replayedMicros());
     writer.writeLong(progress.sealedMicros());
     writer.writeLong(progress.neededMicros());
     writer.writeLong(progress.formerWatermarkMicros());
@@ -174,6 +175,7 @@ public final class PeerCodec {
   private static PeerMessage.Progress readProgress(ByteReader reader) {
     return new PeerMessage.Progress(
         reader.readVarLong(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

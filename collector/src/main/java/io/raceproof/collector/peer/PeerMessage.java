@@ -44,7 +44,9 @@ public sealed interface PeerMessage {
    * A collector's watermarks, sent to all collectors at each tick.
    *
    * @param processedMicros the sender has delivered the accesses and the receipt of each batch that
-   *     it owns and that was received before this time
+   *     it owns and that was received before this time, except those that await the replay
+   * @param replayedMicros the receive time that the replay of old batches in this epoch has
+   *     reached, or {@link Long#MAX_VALUE} once it has ended
    * @param sealedMicros the aggregated seal of the sender's emitters, without the silent ones
    * @param neededMicros the earliest time that the sender's shards or candidates have not passed
    * @param formerWatermarkMicros an upper bound on all watermarks of earlier epochs
@@ -53,6 +55,7 @@ public sealed interface PeerMessage {
   record Progress(
       long epoch,
       long processedMicros,
+      long replayedMicros,
       long sealedMicros,
       long neededMicros,
       long formerWatermarkMicros,

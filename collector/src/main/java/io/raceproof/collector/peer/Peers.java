@@ -100,6 +100,17 @@ public final class Peers {
     return minimum;
   }
 
+  /**
+   * Returns the receive time that all replays have reached, or {@link Long#MAX_VALUE} after them.
+   */
+  public long getReplayedMicros() {
+    return getMinimum(PeerMessage.Progress::replayedMicros);
+  }
+
+  public boolean isReplaying() {
+    return getReplayedMicros() != Long.MAX_VALUE;
+  }
+
   /** Whether every collector has reported progress that {@code condition} accepts. */
   public boolean isEveryCollector(Predicate<PeerMessage.Progress> condition) {
     return getMinimum(progress -> condition.test(progress) ? 1 : 0) == 1;

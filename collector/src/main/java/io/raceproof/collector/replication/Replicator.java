@@ -243,7 +243,8 @@ public final class Replicator {
 
   private void queueRepair(LogEntry entry) {
     if (unrepaired.add(entry)) {
-      repairQueue.add(entry);
+      // Newest first: analysis may not have passed those batches yet.
+      repairQueue.addFirst(entry);
     }
   }
 

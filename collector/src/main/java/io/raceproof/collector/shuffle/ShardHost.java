@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class ShardHost {
   private static final int HOT_KEY_COUNT = 10;
 
+  /**
+   * A replay is in order of receipt, which follows an access by less than this on a healthy
+   * emitter.
+   */
+  private static final long REPLAY_LAG_MICROS = 3_000_000;
+
   private final class Shard implements WitnessListener {
     final long epoch;
     final ResourceShard resources;
@@ -41,6 +47,9 @@ public final class ShardHost {
 
     /** Former owners may have counted the conflicts through this time. Unknown at first. */
     long countedThroughMicros = Long.MAX_VALUE;
+
+    /** Whether a replay has ended since the shard was created. Later replays do not delay it. */
+    boolean rebuilt;
 
     long idsExpiredMicros;
     boolean acceptsChunk;
@@ -142,7 +151,11 @@ public final class ShardHost {
             peers.getMinimum(PeerMessage.Progress::formerWatermarkMicros)
                 - ResourceShard.LOOKAHEAD_MICROS;
       }
-      shard.resources.advanceTo(sealedMicros);
+      shard.rebuilt |= !peers.isReplaying();
+      shard.resources.advanceTo(
+          shard.rebuilt
+              ? sealedMicros
+              : Math.min(sealedMicros, peers.getReplayedMicros() - REPLAY_LAG_MICROS));
       if (sealedMicros > shard.idsExpiredMicros + 4 * settings.getRetentionMicros()) {
         shard.idsExpiredMicros = sealedMicros;
         shard.batchIds.expireOldIds();

@@ -63,15 +63,11 @@ final class ShuffleQueue {
     }
   }
 
-  /**
-   * Queues every owned batch of the log, keeping the items that are queued or in {@code
-   * unfinished}.
-   */
-  void replayLog(List<Item> unfinished, long monotonicMicros) {
+  /** Queues {@code entries}, keeping the items that are queued or in {@code unfinished}. */
+  void replayEntries(List<LogEntry> entries, List<Item> unfinished, long monotonicMicros) {
     Map<LogEntry, Item> all = new LinkedHashMap<>();
     Stream.concat(unfinished.stream(), items.stream()).forEach(item -> all.put(item.entry, item));
-    log.listEntries(LogEntry::isOwned)
-        .forEach(entry -> all.putIfAbsent(entry, new Item(entry, monotonicMicros, true)));
+    entries.forEach(entry -> all.putIfAbsent(entry, new Item(entry, monotonicMicros, true)));
     items.clear();
     all.values().stream()
         .sorted(Comparator.comparingLong(item -> item.entry.getReceivedMicros()))
@@ -80,6 +76,10 @@ final class ShuffleQueue {
 
   @Nullable Item peekFirst() {
     return items.peekFirst();
+  }
+
+  long getMaxCachedBytes() {
+    return maxCachedBytes;
   }
 
   boolean hasLoadedItem() {

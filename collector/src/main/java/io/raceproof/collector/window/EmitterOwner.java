@@ -5,6 +5,7 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
+import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Retirement;
 import java.util.LinkedHashMap;
@@ -56,9 +57,11 @@ public final class EmitterOwner {
     long now = platform.scheduler().getMonotonicMicros();
     if (now >= viewExpiryMicros || fromMicros < view.coverage().fromMicros()) {
       long processedMicros = getProcessedMicros();
+      seals.setReplaying(peers.isReplaying());
       view =
           new WindowView(
-              seals.getCoverage(fromMicros, processedMicros), processedMicros - deadlineMicros);
+              seals.getCoverage(fromMicros, processedMicros),
+              getDeliveredMicros() - deadlineMicros);
       // An older view only covers less. Reuse keeps many defects from taking the collector's CPU.
       viewExpiryMicros =
           now
@@ -72,9 +75,20 @@ public final class EmitterOwner {
     return view;
   }
 
+  /** Returns the view without the batches that may be absent only because a replay is running. */
+  public WindowView getStatusView(long fromMicros) {
+    boolean replaying = peers.isReplaying() || seals.isReplaying();
+    return getView(fromMicros).filterDefects(defect -> defect.permanent() || !replaying);
+  }
+
+  /** Returns nothing during a replay, which would make analyzed events count as pending. */
+  public List<EmitterProgress> listProgress() {
+    return peers.isReplaying() ? List.of() : seals.listProgress();
+  }
+
   public void probeSilentEmitters() {
     for (EmitterRegistration emitter :
-        seals.listUnsealed(getProcessedMicros() - PROBE_AFTER_MICROS)) {
+        seals.listUnsealed(getDeliveredMicros() - PROBE_AFTER_MICROS)) {
       long emitterId = emitter.origin().emitterId();
       if (!emitter.probeAddress().isEmpty() && !refusals.containsKey(emitterId)) {
         platform
@@ -102,5 +116,10 @@ public final class EmitterOwner {
 
   private long getProcessedMicros() {
     return peers.getMinimum(PeerMessage.Progress::processedMicros);
+  }
+
+  /** Returns the receive time before which no receipt is outstanding. */
+  private long getDeliveredMicros() {
+    return Math.min(getProcessedMicros(), peers.getReplayedMicros());
   }
 }

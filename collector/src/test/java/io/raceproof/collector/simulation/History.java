@@ -35,8 +35,11 @@ final class History {
   final List<String> faults = new ArrayList<>();
   final List<String> violations = new ArrayList<>();
 
-/** Returns the keys of the candidates that lack no evidence. */
-List<Long> listCompleteKeyHashes() {
-return candidates.stream().filter(candidate -> candidate.missingEvidence().isEmpty()).map(candidate -> candidate.witness().keyHash()).toList();
-}
+  /** Returns the keys of the candidates that lack no evidence. */
+  List<Long> listCompleteKeyHashes() {
+    return candidates.stream()
+        .filter(candidate -> candidate.missingEvidence().isEmpty())
+        .map(candidate -> candidate.witness().keyHash())
+        .toList();
+  }
 }

@@ -123,6 +123,10 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
     return occurrenceCount;
   }
 
+  synchronized ClusterMap getMap() {
+    return map;
+  }
+
   synchronized void setAccepting(boolean value) {
     accepting = value;
   }

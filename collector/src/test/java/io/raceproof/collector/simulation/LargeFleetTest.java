@@ -1,5 +1,4 @@
 package io.raceproof.collector.simulation;
-import org.junit.jupiter.api.BeforeEach;
 
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.codec.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,17 +20,18 @@ class LargeFleetTest {
   private final Simulation simulation = new Simulation(1, Mutation.NONE);
   private final SimulatedCluster cluster = simulation.cluster;
   private final Workload workload = simulation.workload;
-  
-@BeforeEach
-void limitRacesToTheInitialEmitters() {
-workload.racingEmitterCount = cluster.emitters.size();
-}
+
+  @BeforeEach
+  void limitRacesToTheInitialEmitters() {
+    workload.racingEmitterCount = cluster.emitters.size();
+  }
 
   @Test
   void completesEveryRaceWhileUnrelatedEmittersAreDisconnectedOrFlapping() {
     IntStream.range(0, Integer.getInteger("simulation.emitterCount", 300))
         .forEach(index -> cluster.addEmitter("other" + index / INSTANCES_PER_SERVICE));
-    List<SimulatedEmitter> others = cluster.emitters.stream().skip(workload.racingEmitterCount).toList();
+    List<SimulatedEmitter> others =
+        cluster.emitters.stream().skip(workload.racingEmitterCount).toList();
     cluster.queue.runFor(3 * SECOND);
 
     // The links fail just as the first traffic arrives.

@@ -38,6 +38,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   SimulatedProcess process;
   CollectorNode node;
   long diskDelayMicros;
+  long replayDelayMicros;
   private Member member;
 
   SimulatedCollector(SimulatedCluster cluster, String host) {
@@ -61,7 +62,11 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                     ? process.createWorker(
                         () -> cluster.network.drawDelayMicros() + diskDelayMicros,
                         getDisk()::takeWriteMicros)
-                    : process.createWorker(cluster.network::drawDelayMicros, () -> 0),
+                    : process.createWorker(
+                        () ->
+                            cluster.network.drawDelayMicros()
+                                + (name.equals("replay") ? replayDelayMicros : 0),
+                        () -> 0),
             getDisk(),
             this::probeAddress,
             this,

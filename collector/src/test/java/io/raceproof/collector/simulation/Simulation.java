@@ -14,6 +14,7 @@ final class Simulation {
   private static final int FAULT_ROUND_COUNT = 2;
   private static final long RACE_INTERVAL_MICROS = 700_000;
   private static final long MAX_FAULT_MICROS = 24 * SECOND;
+  private static final long MAX_REPLAY_MICROS = 6 * SECOND;
   private static final long REPAIR_MICROS = 8 * SECOND;
   private static final long SETTLE_MICROS = 27 * SECOND;
 
@@ -39,6 +40,10 @@ final class Simulation {
   /** Runs races under random faults, and returns the checked history. */
   History runRandomFaults() {
     FaultInjector injector = new FaultInjector(cluster);
+    if (cluster.queue.random.nextBoolean()) {
+      cluster.drawElement(cluster.collectors).replayDelayMicros =
+          cluster.queue.random.nextLong(MAX_REPLAY_MICROS);
+    }
     startRaces();
     cluster.queue.runFor(3 * SECOND);
     for (int round = 0; round < FAULT_ROUND_COUNT; round++) {

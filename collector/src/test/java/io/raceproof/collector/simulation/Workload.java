@@ -26,8 +26,8 @@ final class Workload {
   /** How long a race's requests continue after their writes. */
   long responseDelayMicros;
 
-/** Races use only this many of the running emitters, the oldest ones. */
-int racingEmitterCount = Integer.MAX_VALUE;
+  /** Races use only this many of the running emitters, the oldest ones. */
+  int racingEmitterCount = Integer.MAX_VALUE;
 
   private final SimulatedCluster cluster;
 
@@ -66,15 +66,18 @@ int racingEmitterCount = Integer.MAX_VALUE;
   }
 
   /** Emits a request that accesses no store. */
-void emitStatelessRequest(SimulatedEmitter emitter) {
-long startMicros = emitter.readMicros();
-emitter.emitEvent(new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /page").createMessage(EventKind.ENTRY, endStep(emitter, startMicros, 0)));
-}
+  void emitStatelessRequest(SimulatedEmitter emitter) {
+    long startMicros = emitter.readMicros();
+    emitter.emitEvent(
+        new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /page")
+            .createMessage(EventKind.ENTRY, endStep(emitter, startMicros, 0)));
+  }
 
-private long startRequest(String key, String endpoint) {
+  private long startRequest(String key, String endpoint) {
     List<SimulatedEmitter> emitters =
         cluster.listRunningEmitters().stream()
-            .filter(emitter -> emitter != excludedEmitter).limit(racingEmitterCount)
+            .filter(emitter -> emitter != excludedEmitter)
+            .limit(racingEmitterCount)
             .toList();
     SimulatedEmitter caller = cluster.drawElement(emitters);
     SimulatedEmitter callee = cluster.drawElement(emitters);

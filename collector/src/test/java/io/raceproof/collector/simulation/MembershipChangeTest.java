@@ -1,0 +1,59 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.ClusterMap;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class MembershipChangeTest {
+  private final Simulation simulation = new Simulation(1, Mutation.NONE);
+  private final SimulatedCluster cluster = simulation.cluster;
+
+  enum Change {
+    ADDITION,
+    DRAIN,
+    CRASH
+  }
+
+  @AfterEach
+  void checkPromises() {
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void analyzesUnmovedPartitionsDuringASlowReplay(Change change) {
+    simulation.startRaces();
+    cluster.queue.runFor(10 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 20 * SECOND);
+    ClusterMap oldMap = cluster.controller.getMap();
+
+    SimulatedCollector first = cluster.collectors.get(0);
+    switch (change) {
+      case ADDITION -> cluster.addCollector();
+      case DRAIN -> cluster.controller.setDraining(first.host, true);
+      case CRASH -> first.losePower();
+    }
+    cluster.queue.runFor(10 * SECOND);
+    List<Long> unmovedKeyHashes =
+        simulation.workload.races.stream()
+            .map(Workload.Race::keyHash)
+            .filter(
+                keyHash ->
+                    cluster
+                            .controller
+                            .getMap()
+                            .partitionEpochs()
+                            .get(ClusterMap.getPartition(keyHash))
+                        <= oldMap.epoch())
+            .toList();
+    cluster.queue.runFor(4 * SECOND);
+
+    assertThat(cluster.history.listCompleteKeyHashes()).containsAll(unmovedKeyHashes);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+  }
+}
