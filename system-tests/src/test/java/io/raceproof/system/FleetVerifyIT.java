@@ -20,11 +20,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FleetVerifyIT {
   private static final long TIMEOUT_MINUTES = 10;
 
+  /** Precedes the other directories of the scripts' PATH. */
+  private static final String PROGRAM_DIRECTORY = "programs";
+
   @TempDir Path directory;
 
   @Test
   void reportsEveryBugAndEachBundleSeparatesTheBuilds() throws Exception {
     verifyFleet(3, 5, "--demo");
+
+    // The demo's fleet also runs where neither way to isolate it works.
+    Path programs = Files.createDirectory(directory.resolve(PROGRAM_DIRECTORY));
+    Files.createSymbolicLink(programs.resolve("bwrap"), Path.of("/bin/false"));
+    Files.createSymbolicLink(programs.resolve("unshare"), Path.of("/bin/false"));
+    runScript(
+        1,
+        "raceproof",
+        "replay",
+        directory.resolve("bundles").toString(),
+        "--config=" + directory.resolve("raceproof.json"));
   }
 
   @ParameterizedTest
@@ -111,6 +125,9 @@ class FleetVerifyIT {
             .redirectOutput(outputFile.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().put("RACEPROOF_SKIP_BUILD", "1");
+    builder
+        .environment()
+        .put("PATH", directory.resolve(PROGRAM_DIRECTORY) + ":" + System.getenv("PATH"));
     Process process = builder.start();
     try {
       assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))

@@ -9,9 +9,11 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,6 +30,9 @@ public final class LiveSet {
   private final Set<EventId> entryIds = new HashSet<>();
   private final Set<Origin> origins = new LinkedHashSet<>();
   private final Set<String> routes = new HashSet<>();
+
+  /** By call target, a stand-in for the entry that the recording lacks. */
+  private final Map<String, Event> unrecordedEntries = new HashMap<>();
 
   /** {@code eventsByActor} holds the events of each actor and, last, those that belong to none. */
   LiveSet(
@@ -90,16 +95,45 @@ public final class LiveSet {
     return true;
   }
 
-  /** Returns a recorded entry of a live process at the target of {@code call}. */
+  /**
+   * As {@link #addCallee}, for a target that no recorded call reached and at which {@code service}
+   * listens. Such calls share a process with the service's other requests, so that its in-process
+   * locks hold. If the recording lacks the service, that process has an empty build digest.
+   */
+  public boolean addUnrecordedCallee(Event call, String service) {
+    if (findEntries(call).findAny().isPresent()) {
+      return false;
+    }
+    Origin origin =
+        Stream.concat(origins.stream(), recording.streamEvents().map(Event::origin))
+            .filter(each -> each.service().equals(service))
+            .findFirst()
+            .orElse(new Origin(0, service, "", ""));
+    unrecordedEntries.put(
+        call.operation().target(),
+        new Event(
+            EventKind.ENTRY,
+            origin,
+            call.site(),
+            call.position(),
+            call.task(),
+            call.operation(),
+            List.of(),
+            List.of()));
+    return addCallee(call);
+  }
+
+  /** Returns an entry of a live process at the target of {@code call}. */
   public Optional<Event> findLiveEntry(Event call) {
     return findEntries(call).filter(entry -> origins.contains(entry.origin())).findFirst();
   }
 
-  /**
-   * Returns the recorded entries at the target of {@code call}, those of its own trace and route
-   * first.
-   */
+  /** Returns the entries at the target of {@code call}, those of its own trace and route first. */
   private Stream<Event> findEntries(Event call) {
+    Event unrecorded = unrecordedEntries.get(call.operation().target());
+    if (unrecorded != null) {
+      return Stream.of(unrecorded);
+    }
     return recording
         .streamEvents()
         .filter(

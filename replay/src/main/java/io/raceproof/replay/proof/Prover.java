@@ -107,7 +107,8 @@ public final class Prover {
       RunContext context = RunContext.start(testbed, stores, plan);
       for (Origin origin :
           options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
-        if (!testbed.getBuildDigest(origin).equals(origin.buildDigest())) {
+        if (!origin.buildDigest().isEmpty()
+            && !testbed.getBuildDigest(origin).equals(origin.buildDigest())) {
           throw new SandboxException(
               "The catalog's build of "
                   + origin.service()

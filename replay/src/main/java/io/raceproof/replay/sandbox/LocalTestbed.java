@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * JVM exits, and is confined to the thread that created it.
  */
 public final class LocalTestbed implements Testbed {
-  private final TestbedSettings settings;
+  private final ServiceDirectory directory;
   private final WaitTable waits = new WaitTable();
   private final ProcessPool pool;
   private final Startup startup;
@@ -39,10 +39,11 @@ public final class LocalTestbed implements Testbed {
   private volatile RunState run = new RunState(List.of(), waits::allocateGateId);
 
   public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
-    this.settings = settings;
+
     Executor threads = Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-io"));
     pool = new ProcessPool(settings);
-    startup = new Startup(pool, waits, settings.catalog());
+    directory = new ServiceDirectory(settings.catalog());
+    startup = new Startup(pool, waits, directory);
     traffic = new HttpTraffic(startup, threads, () -> run);
     router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
     stepper = new Stepper(pool, waits, () -> run);
@@ -75,7 +76,12 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public boolean canStartService(String service) {
-    return settings.catalog().containsKey(service);
+    return directory.catalog().containsKey(service);
+  }
+
+  @Override
+  public Optional<String> findService(String target) {
+    return directory.findCertainService(target);
   }
 
   @Override

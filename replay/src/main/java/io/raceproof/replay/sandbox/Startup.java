@@ -1,6 +1,5 @@
 package io.raceproof.replay.sandbox;
 
-import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.quiescence.QuiescenceDetector;
@@ -11,8 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,12 +31,12 @@ final class Startup {
 
   private final ProcessPool pool;
   private final WaitTable waits;
-  private final Map<String, ServiceEntry> catalog;
+  private final ServiceDirectory directory;
 
-  Startup(ProcessPool pool, WaitTable waits, Map<String, ServiceEntry> catalog) {
+  Startup(ProcessPool pool, WaitTable waits, ServiceDirectory directory) {
     this.pool = pool;
     this.waits = waits;
-    this.catalog = catalog;
+    this.directory = directory;
   }
 
   boolean isInProgress() {
@@ -97,7 +94,7 @@ final class Startup {
       throws IOException {
     Optional<ServiceProcess> callee;
     try {
-      callee = findService(destination).map(pool::obtainProcess);
+      callee = directory.findLikelyService(destination).map(pool::obtainProcess);
     } catch (SandboxException e) {
       throw new IOException(e);
     }
@@ -114,22 +111,6 @@ final class Startup {
                 .findAddress(destination.port())
                 .orElseThrow(() -> new IOException("nothing listens for " + destination)),
             request));
-  }
-
-  /** Matches the first label of a host name with a service's name, or else a unique port. */
-  private Optional<String> findService(Destination destination) {
-    List<String> servicesOnPort =
-        catalog.entrySet().stream()
-            .filter(entry -> Objects.equals(entry.getValue().port(), destination.port()))
-            .map(Map.Entry::getKey)
-            .toList();
-    return destination.hostNames().stream()
-        .map(name -> name.split("\\.", -1)[0])
-        .filter(catalog::containsKey)
-        .findFirst()
-        .or(
-            () ->
-                servicesOnPort.size() == 1 ? Optional.of(servicesOnPort.get(0)) : Optional.empty());
   }
 
   private void scheduleRelease(Wait wait) {

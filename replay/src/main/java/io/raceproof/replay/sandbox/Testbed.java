@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -19,6 +20,9 @@ import java.util.Set;
 public interface Testbed {
   /** Whether the catalog has a command for {@code service}. */
   boolean canStartService(String service);
+
+  /** Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. */
+  Optional<String> findService(String target);
 
   /**
    * Assigns one process to each origin, reusing warm ones and starting the others in parallel.

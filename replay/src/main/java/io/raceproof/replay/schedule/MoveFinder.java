@@ -202,7 +202,8 @@ final class MoveFinder {
             call,
             counterpart,
             StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
-    if (reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call)) {
+    if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
+        || (reply.isEmpty() && addUnrecordedCallee(call))) {
       throw new LiveSetGrewException(Events.describeRoute(call));
     }
     StubReplies.Reply found =
@@ -219,6 +220,14 @@ final class MoveFinder {
         actor,
         checkOutsideOrder(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
         () -> answerCall(gate, found));
+  }
+
+  private boolean addUnrecordedCallee(Event call) {
+    return Events.findDependencyKind(call, plan.declarations()) != Dependency.Kind.EFFECT
+        && testbed
+            .findService(call.operation().target())
+            .map(service -> plan.liveSet().addUnrecordedCallee(call, service))
+            .orElse(false);
   }
 
   private void forwardCall(Gate.Call gate, Optional<Event> counterpart) {
