@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks;
 
 import io.raceproof.benchmarks.agent.AgentCommand;
+import io.raceproof.benchmarks.burst.BurstCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
       AgentCommand.class,
       HotKeyCommand.class,
       SandboxCommand.class,
+      BurstCommand.class,
       ClocksCommand.class,
     })
 public final class BenchCommand {

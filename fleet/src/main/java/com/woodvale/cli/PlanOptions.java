@@ -83,6 +83,12 @@ final class PlanOptions {
   List<String> flows = new ArrayList<>();
 
   @Option(
+      names = "--bug-copies",
+      paramLabel = "N",
+      description = "Differently generated copies of each bug, 1 to 6. Default: 1.")
+  int bugCopyCount = 1;
+
+  @Option(
       names = "--twin-copies",
       paramLabel = "N",
       description = "Differently generated copies of each twin, 0 to 6. Default: 1.")
@@ -147,6 +153,7 @@ final class PlanOptions {
         new FleetSpec.Selection(
             rows,
             isDemo && flows.isEmpty() ? DEMO_FLOWS : flows,
+            bugCopyCount - 1,
             twinCopyCount,
             hasHotRows,
             isPlain || isDemo,

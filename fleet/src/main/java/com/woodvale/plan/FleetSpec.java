@@ -67,11 +67,13 @@ public record FleetSpec(
   public record Selection(
       List<Integer> rows,
       List<String> flows,
+      int extraBugCopyCount,
       int twinCopyCount,
       boolean hotRows,
       boolean plain,
       @Nullable Sql sql) {
     public Selection {
+      requireInRange("--bug-copies", 1 + extraBugCopyCount, 1, 6);
       requireInRange("--twin-copies", twinCopyCount, 0, 6);
       List<Variant> variants = listVariants(sql);
       for (int row : rows) {
@@ -104,7 +106,7 @@ public record FleetSpec(
               isNamed
                   || rows.contains(variant.scenario().row())
                   || (rows.isEmpty() && flows.isEmpty());
-          int copyCount = variant.isBug() ? 1 : twinCopyCount;
+          int copyCount = variant.isBug() ? 1 + extraBugCopyCount : twinCopyCount;
           yield isSelected ? copyCount : 0;
         }
       };

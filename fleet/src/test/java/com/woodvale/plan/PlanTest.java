@@ -96,7 +96,7 @@ class PlanTest {
             FleetSpec.FORMAT_VERSION,
             seed,
             size,
-            new FleetSpec.Selection(List.of(), flows, twinCopyCount, false, false, null),
+            new FleetSpec.Selection(List.of(), flows, 0, twinCopyCount, false, false, null),
             hosts,
             10_000));
   }

@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.ingest;
 
 import io.raceproof.benchmarks.BenchOptions;
+import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.traffic.BatchCycle;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.protocol.status.ClusterStatus;

@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.ingest;
 
 import io.netty.buffer.ByteBuf;
+import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.protocol.codec.Bytes;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,6 +2,7 @@ package io.raceproof.benchmarks.ingest;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.ssl.SslContext;
+import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.collector.io.Addresses;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.emitter.EmitterSettings;

@@ -10,7 +10,6 @@ import io.raceproof.replay.worker.SandboxWorker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -27,7 +26,6 @@ import picocli.CommandLine.Option;
     description = "Measures cold start, proof and refutation cost, and rerun reliability.")
 public final class SandboxCommand implements Callable<Integer> {
   private static final Path ROOT = Path.of(System.getProperty("raceproof.root", "."));
-  private static final double TICKS_PER_SECOND = 100;
 
   @Mixin BenchOptions options = new BenchOptions();
 
@@ -132,13 +130,14 @@ public final class SandboxCommand implements Callable<Integer> {
 
   private static Cost measureJobs(List<Bundle> bundles, Consumer<Bundle> job) {
     DoubleSummaryStatistics seconds = new DoubleSummaryStatistics();
-    long startTicks = readDescendantCpuTicks();
+    double startCpuSeconds = ProcessCpu.readSeconds(ProcessHandle.current().descendants());
     for (Bundle bundle : bundles) {
       long startNanos = System.nanoTime();
       job.accept(bundle);
       seconds.accept((System.nanoTime() - startNanos) / 1e9);
     }
-    double cpuSeconds = (readDescendantCpuTicks() - startTicks) / TICKS_PER_SECOND;
+    double cpuSeconds =
+        ProcessCpu.readSeconds(ProcessHandle.current().descendants()) - startCpuSeconds;
     return new Cost(
         bundles.size(),
         roundFigure(seconds.getAverage()),
@@ -169,21 +168,6 @@ public final class SandboxCommand implements Callable<Integer> {
                   ? confirmed.proof().diagnosis()
                   : verdict));
     }
-  }
-
-  /** Sums utime, stime, cutime and cstime, so that processes that have ended count too. */
-  private static long readDescendantCpuTicks() {
-    long ticks = 0;
-    for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
-      try {
-        String stat = Files.readString(Path.of("/proc/" + process.pid(), "stat"));
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-        ticks += Arrays.stream(fields, 11, 15).mapToLong(Long::parseLong).sum();
-      } catch (IOException exited) {
-        // Its time has moved to its parent.
-      }
-    }
-    return ticks;
   }
 
   private static double roundFigure(double value) {

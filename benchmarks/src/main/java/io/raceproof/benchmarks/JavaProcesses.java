@@ -1,4 +1,4 @@
-package io.raceproof.benchmarks.ingest;
+package io.raceproof.benchmarks;
 
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
@@ -14,37 +14,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Child JVMs and their temporary directory, which are removed on {@link #close} or on a signal. */
-final class JavaProcesses implements Closeable {
+public final class JavaProcesses implements Closeable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final int LOG_TAIL_CHARACTERS = 2000;
 
   private final Path directory;
   private final List<String> jvmOptions;
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
+  private final List<Closeable> cleanups = new CopyOnWriteArrayList<>();
   private final ExitGuard guard;
 
-  JavaProcesses(Path parentDirectory, List<String> jvmOptions) throws IOException {
-    this.directory =
-        Files.createTempDirectory(Files.createDirectories(parentDirectory), "bench-ingest-");
+  public JavaProcesses(Path parentDirectory, List<String> jvmOptions) throws IOException {
+    this.directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "bench-");
     this.jvmOptions = jvmOptions;
     this.guard =
         new ExitGuard(
             () -> {
+              for (Closeable cleanup : cleanups) {
+                cleanup.close();
+              }
               processes.values().forEach(process -> process.destroyForcibly().onExit().join());
               Directories.deleteTree(directory);
             });
   }
 
-  Path getDirectory() {
+  /** Adds an action that runs before the processes end and the directory is removed. */
+  public void addCleanup(Closeable cleanup) {
+    cleanups.add(cleanup);
+  }
+
+  public Path getDirectory() {
     return directory;
   }
 
-  Process startProcess(String name, String classPath, List<String> arguments) throws IOException {
+  public Process startProcess(String name, String classPath, List<String> arguments)
+      throws IOException {
     List<String> command = new ArrayList<>(List.of(JdkTools.getPath("java"), "-cp", classPath));
     command.addAll(jvmOptions);
     command.addAll(arguments);
+    return startCommand(name, command);
+  }
+
+  /** Starts a script that replaces itself with a JVM. */
+  public Process startCommand(String name, List<String> command) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -56,7 +71,7 @@ final class JavaProcesses implements Closeable {
   /**
    * Waits for {@code condition}, and fails with the log of any process that exits with an error.
    */
-  void waitUntilReady(Polling.Condition condition) throws IOException {
+  public void waitUntilReady(Polling.Condition condition) throws IOException {
     boolean ready =
         Polling.waitUntil(
             START_TIMEOUT,
