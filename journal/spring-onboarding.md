@@ -55,7 +55,7 @@ accepted as an ECDSA signature. Redacting a bearer JWT takes 1.2 to 1.4 microsec
 body 1.3 to 1.5 (three runs; the previous version was not timed).
 
 For opaque credentials, a process-wide set of recent secrets was rejected: a key would change its name with the set's
-content. A per-request set is deterministic, but cannot cover the request that issues the token.
+content. A per-request set is deterministic, but by itself cannot cover the request that issues the token: see issued-tokens.md.
 
 ## Wrong steps
 

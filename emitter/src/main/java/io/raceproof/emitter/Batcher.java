@@ -6,7 +6,9 @@ import io.raceproof.protocol.batch.BatchWriter;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.event.Event;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,19 @@ final class Batcher {
   void sealEvents(long emitterStartMicros, boolean last) {
     // In this order, a command that started before the seal is pending, queued or in a gap.
     long throughMicros = buffer.getClock().readMicros();
-    List<Seal.InFlightAccess> inFlight = buffer.listInFlightAccesses();
+    List<Seal.InFlightAccess> pending = buffer.listInFlightAccesses();
+    encodeEvents(emitterStartMicros, last);
+    List<Seal.InFlightAccess> inFlight = buffer.addHeldAccesses(pending);
+    if (!last
+        && inFlight.size() > MAX_IN_FLIGHT_ACCESS_COUNT
+        && pending.size() <= MAX_IN_FLIGHT_ACCESS_COUNT) {
+      // Holds time out, so an earlier seal only delays the windows, where a gap would void them.
+      throughMicros =
+          Math.max(
+              getPreviousSeal(emitterStartMicros).throughMicros(),
+              Math.min(throughMicros, findOverflowMicros(inFlight)));
+      inFlight = listStartedBefore(throughMicros, inFlight);
+    }
     if (inFlight.size() > (last ? 0 : MAX_IN_FLIGHT_ACCESS_COUNT)) {
       buffer.recordGap(
           last ? Gap.Cause.DISABLED : Gap.Cause.OVERSIZED_EVENT,
@@ -48,7 +62,6 @@ final class Batcher {
           throughMicros);
       inFlight = List.of();
     }
-    encodeEvents(emitterStartMicros);
     previousSeal = new Seal(throughMicros, inFlight, last);
     finishBatch(previousSeal);
   }
@@ -59,7 +72,7 @@ final class Batcher {
    */
   void encodeBacklog(long emitterStartMicros) {
     if (buffer.getQueuedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
-      encodeEvents(emitterStartMicros);
+      encodeEvents(emitterStartMicros, false);
     }
   }
 
@@ -75,16 +88,37 @@ final class Batcher {
         outbox.getRefusedEventCount());
   }
 
-  private void encodeEvents(long emitterStartMicros) {
-    Seal previous =
-        previousSeal == null ? new Seal(emitterStartMicros, List.of(), false) : previousSeal;
-    buffer.drainEvents(
+  /** Returns the start of the earliest access that does not fit into a seal. */
+  private static long findOverflowMicros(List<Seal.InFlightAccess> accesses) {
+    return accesses.stream()
+        .mapToLong(Seal.InFlightAccess::startMicros)
+        .sorted()
+        .toArray()[MAX_IN_FLIGHT_ACCESS_COUNT];
+  }
+
+  private static List<Seal.InFlightAccess> listStartedBefore(
+      long micros, List<Seal.InFlightAccess> accesses) {
+    return accesses.stream().filter(access -> access.startMicros() < micros).toList();
+  }
+
+  private Seal getPreviousSeal(long emitterStartMicros) {
+    return previousSeal == null ? new Seal(emitterStartMicros, List.of(), false) : previousSeal;
+  }
+
+  private void encodeEvents(long emitterStartMicros, boolean includesHeld) {
+    Seal previous = getPreviousSeal(emitterStartMicros);
+    Consumer<Event> encoder =
         event -> {
           if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
             finishBatch(previous);
           }
           writer.addEvent(event);
-        });
+        };
+    if (includesHeld) {
+      buffer.drainEvents(encoder);
+    } else {
+      buffer.drainReleasedEvents(encoder);
+    }
   }
 
   private void finishBatch(Seal seal) {

@@ -8,7 +8,10 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.wire.Frame;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +39,7 @@ public final class EventBuffer {
   private static final int MAX_UNWATCHED_COUNT = 32;
   private static final int MAX_DESCRIPTION_LENGTH = 200;
 
-  private final Queue<Event> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<QueuedEvent> queue = new ConcurrentLinkedQueue<>();
   private final Set<PendingCommand> pendingCommands = ConcurrentHashMap.newKeySet();
   private final Map<UnwatchedKey, Long> unwatchedCounts = new ConcurrentHashMap<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -44,6 +47,10 @@ public final class EventBuffer {
   private final HybridClock clock;
   private final long capacityBytes;
   private volatile Frame.Sampling sampling = Frame.Sampling.NONE;
+
+  // Confined to the emitter's thread. Held events still count in queuedBytes.
+  private final Queue<QueuedEvent> heldEvents = new ArrayDeque<>();
+  private long heldBytes;
 
   EventBuffer(HybridClock clock, long capacityBytes) {
     this.clock = clock;
@@ -55,6 +62,10 @@ public final class EventBuffer {
   }
 
   public void emitEvent(Event event) {
+    emitEvent(event, EventHold.NONE);
+  }
+
+  public void emitEvent(Event event, EventHold hold) {
     long size = estimateBytes(event);
     long startMicros = event.position().startMicros();
     if (!sampling.keeps(startMicros)
@@ -66,7 +77,7 @@ public final class EventBuffer {
       queuedBytes.addAndGet(-size);
       gaps.addEvent(Gap.Cause.BUFFER_FULL, event);
     } else {
-      queue.add(event);
+      queue.add(new QueuedEvent(event, hold, size));
     }
   }
 
@@ -106,23 +117,57 @@ public final class EventBuffer {
     return gaps;
   }
 
+  /** Excludes the events that were held at the latest drain. */
   long getQueuedBytes() {
-    return queuedBytes.get();
+    return queuedBytes.get() - heldBytes;
   }
 
   /** Removes at least the events queued before this call. Only the emitter's thread calls it. */
   void drainEvents(Consumer<Event> consumer) {
-    // An event is counted before it is queued, so the count covers every event in the queue.
+    drainEventsExceptHeld(Long.MAX_VALUE, consumer);
+  }
+
+  /** As {@link #drainEvents}, except for the events that an {@link EventHold} still holds. */
+  void drainReleasedEvents(Consumer<Event> consumer) {
+    drainEventsExceptHeld(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer);
+  }
+
+  private void drainEventsExceptHeld(long minHeldEndMicros, Consumer<Event> consumer) {
+    int heldCount = heldEvents.size();
+    // A hold that ends during the drain must not let later events overtake earlier ones.
+    Set<EventHold> activeHolds = Collections.newSetFromMap(new IdentityHashMap<>());
+    heldBytes = 0;
+    // An event is counted before it is queued, so the count covers every event in the queues.
     for (long remainingBytes = queuedBytes.get(); remainingBytes > 0; ) {
-      Event event = queue.poll();
-      if (event == null) {
+      QueuedEvent queued = heldCount-- > 0 ? heldEvents.poll() : queue.poll();
+      if (queued == null) {
         return;
       }
-      long size = estimateBytes(event);
-      remainingBytes -= size;
-      queuedBytes.addAndGet(-size);
-      consumer.accept(event);
+      remainingBytes -= queued.size;
+      if ((queued.hold.isReleased()
+              && (activeHolds.isEmpty() || !activeHolds.contains(queued.hold)))
+          || queued.event.position().endMicros() < minHeldEndMicros) {
+        queuedBytes.addAndGet(-queued.size);
+        consumer.accept(queued.hold.reviseEvent(queued.event));
+      } else {
+        activeHolds.add(queued.hold);
+        heldEvents.add(queued);
+        heldBytes += queued.size;
+      }
     }
+  }
+
+  /** Returns {@code inFlight} and the held events' accesses, with each key's earliest start. */
+  List<Seal.InFlightAccess> addHeldAccesses(List<Seal.InFlightAccess> inFlight) {
+    Map<Long, Long> startByKey = new TreeMap<>();
+    inFlight.forEach(access -> startByKey.put(access.keyHash(), access.startMicros()));
+    for (QueuedEvent held : heldEvents) {
+      for (Access access : held.event.accesses()) {
+        startByKey.merge(
+            access.resource().hashKey(), held.event.position().startMicros(), Math::min);
+      }
+    }
+    return toInFlightAccesses(startByKey);
   }
 
   List<Seal.InFlightAccess> listInFlightAccesses() {
@@ -132,6 +177,10 @@ public final class EventBuffer {
         startByKey.merge(keyHash, command.startMicros, Math::min);
       }
     }
+    return toInFlightAccesses(startByKey);
+  }
+
+  private static List<Seal.InFlightAccess> toInFlightAccesses(Map<Long, Long> startByKey) {
     return startByKey.entrySet().stream()
         .map(entry -> new Seal.InFlightAccess(entry.getKey(), entry.getValue()))
         .toList();
@@ -177,6 +226,8 @@ public final class EventBuffer {
       pendingCommands.remove(this);
     }
   }
+
+  private record QueuedEvent(Event event, EventHold hold, long size) {}
 
   private record UnwatchedKey(String library, String description) {}
 }

@@ -8,6 +8,7 @@ import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
@@ -73,6 +74,39 @@ class EmitterSessionTest {
     command.end();
     advanceMillis(500);
     assertThat(getLastSeal().inFlight()).isEmpty();
+  }
+
+  @Test
+  void sealListsAHeldEventUntilItsHoldTimesOut() {
+    Event event = SampleEvents.createWrite("stock:1", clock.readMicros(), 10);
+    session.getBuffer().emitEvent(event, () -> false);
+    advanceMillis(EventHold.TIMEOUT_MICROS / 1000 - 100);
+    assertThat(session.getLedger().acknowledged()).isZero();
+    assertThat(getLastSeal().inFlight())
+        .containsExactly(
+            new Seal.InFlightAccess(
+                event.accesses().get(0).resource().hashKey(), event.position().startMicros()));
+    advanceMillis(500);
+    assertThat(session.getLedger().acknowledged()).isOne();
+    assertThat(getLastSeal().inFlight()).isEmpty();
+  }
+
+  @Test
+  void tooManyHeldKeysDelayTheSealWithoutAGap() {
+    session = createSession(32 << 20);
+    advanceMillis(500);
+    long lastStartMicros = 0;
+    for (int index = 0; index < 5000; index++) {
+      lastStartMicros = clock.readMicros();
+      session
+          .getBuffer()
+          .emitEvent(SampleEvents.createWrite("stock:" + index, lastStartMicros, 10), () -> false);
+    }
+    advanceMillis(1000);
+    assertThat(getLastSeal().throughMicros()).isLessThan(lastStartMicros);
+    advanceMillis(EventHold.TIMEOUT_MICROS / 1000);
+    assertThat(session.getLedger().acknowledged()).isEqualTo(5000);
+    assertThat(listGaps()).isEmpty();
   }
 
   @Test

@@ -15,8 +15,6 @@ import java.util.random.RandomGenerator;
  * the draw's result. A value that replay derives is mapped into the draw's range.
  */
 public final class RandomCalls {
-  private static final long UUID_VERSION_MASK = 0xf000;
-  private static final long UUID_VERSION_4 = 0x4000;
 
   private RandomCalls() {}
 
@@ -24,8 +22,7 @@ public final class RandomCalls {
     UUID real = UUID.randomUUID();
     long high = Tracer.consumeValue(Source.UUID_BITS, caller, real.getMostSignificantBits());
     long low = Tracer.consumeValue(Source.UUID_BITS, caller, real.getLeastSignificantBits());
-    return new UUID(
-        (high & ~UUID_VERSION_MASK) | UUID_VERSION_4, (low & (-1L >>> 2)) | Long.MIN_VALUE);
+    return new UUID(high, low);
   }
 
   public static UUID randomUUID() {

@@ -1,6 +1,7 @@
 package io.raceproof.agent.context;
 
 import io.raceproof.agent.weave.UnwatchedCounter;
+import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
@@ -18,8 +19,8 @@ public interface Backend extends UnwatchedCounter {
 
   HybridClock getClock();
 
-  /** Accepts a completed event. */
-  void emit(Event event);
+  /** Accepts a completed event, which {@code hold} may still revise. */
+  void emit(Event event, EventHold hold);
 
   /** Holds the keys' windows open until the returned action runs. */
   default Runnable beginAccess(long[] keyHashes) {

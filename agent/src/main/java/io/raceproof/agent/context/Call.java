@@ -67,7 +67,7 @@ public final class Call implements Joinable {
   public void finish(Operation operation) {
     if (emitted.compareAndSet(false, true)) {
       long endMicros = repliedMicros == 0 ? Step.readClock() : repliedMicros;
-      AgentRuntime.getBackend().emit(step.createEvent(EventKind.CALL, endMicros, operation));
+      step.scope().emitEvent(step.createEvent(EventKind.CALL, endMicros, operation));
     }
   }
 

@@ -58,7 +58,8 @@ public final class Command {
       return CompletableFuture.allOf();
     }
     Site site = AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""));
-    Step step = Step.start(new EntryScope(0, Step.readClock(), site), Label.of(0), site);
+    Step step =
+        Step.start(new EntryScope(0, site, AgentRuntime.getProcessRedactor()), Label.of(0), site);
     return backend.gatePoll(step.createEvent(EventKind.COMMAND, 0, pending, accesses, List.of()));
   }
 
@@ -84,7 +85,7 @@ public final class Command {
   /** Emits the event. Call it once. */
   public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
     try {
-      AgentRuntime.getBackend().emit(createEvent(operation, accesses, messages));
+      task.scope.emitEvent(createEvent(operation, accesses, messages));
     } finally {
       endAccess.run();
     }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.TaskClock;
@@ -33,22 +34,23 @@ public final class Entry {
    *
    * @param contextHeader the request's {@link CausalContext}; null or malformed starts a trace
    */
-  public static Entry startRequest(@Nullable String contextHeader, String endpoint) {
+  public static Entry startRequest(
+      @Nullable String contextHeader, String endpoint, Redactor redactor) {
+    Site site = AgentRuntime.getSites().getEntrySite(endpoint);
     CausalContext caller = CausalContext.parseHeader(contextHeader);
     if (caller == null) {
-      return startRoot(generateTraceId(), endpoint, false);
+      return new Entry(new EntryScope(generateTraceId(), site, redactor), TaskClock.startRoot());
     }
     AgentRuntime.getBackend().getClock().observePeer(caller.sentMicros());
-    Site site = AgentRuntime.getSites().getEntrySite(endpoint);
-    return new Entry(new EntryScope(caller, site), TaskClock.startBranch(caller.label()));
+    return new Entry(new EntryScope(caller, site, redactor), TaskClock.startBranch(caller.label()));
   }
 
-  static Entry startRoot(long traceId, String endpoint, boolean detached) {
+  /** Starts a delivery or job run, which has no response. */
+  static Entry startDetached(long traceId, String endpoint, Redactor redactor) {
     EntryScope scope =
-        new EntryScope(traceId, Step.readClock(), AgentRuntime.getSites().getEntrySite(endpoint));
-    if (detached) {
-      scope.detach();
-    }
+        new EntryScope(traceId, AgentRuntime.getSites().getEntrySite(endpoint), redactor);
+    scope.detach();
+    scope.releaseEvents();
     return new Entry(scope, TaskClock.startRoot());
   }
 
@@ -78,7 +80,8 @@ public final class Entry {
   /** Emits the entry's event. Only the first call has an effect. */
   public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
     if (emitted.compareAndSet(false, true)) {
-      AgentRuntime.getBackend().emit(createEvent(operation, accesses, messages));
+      task.scope.releaseEvents();
+      task.scope.emitEvent(createEvent(operation, accesses, messages));
     }
   }
 

@@ -1,9 +1,12 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.EventScrubber;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
@@ -14,29 +17,35 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all tasks of one entry share. Thread-safe. */
-final class EntryScope {
+final class EntryScope implements EventHold {
   final long traceId;
   final long traceStartMicros;
   final StepPath entryPath;
   volatile @Nullable Task entryTask;
-  volatile Redactor redactor = AgentRuntime.getProcessRedactor();
+  final Redactor redactor;
   private final @Nullable CausalContext caller;
   private final List<String> heldLocks = new ArrayList<>();
   private volatile Site site;
   private volatile int lockDigest;
   private volatile boolean detached;
+  private volatile boolean eventsReleased;
   private boolean routeNamed;
 
+  /** Confined to the emitter's thread. */
+  private @Nullable EventScrubber scrubber;
+
   /** Creates the scope of a trace's root entry. */
-  EntryScope(long traceId, long startMicros, Site site) {
+  EntryScope(long traceId, Site site, Redactor redactor) {
+    this.redactor = redactor;
     this.traceId = traceId;
     this.site = site;
-    traceStartMicros = startMicros;
+    traceStartMicros = Step.readClock();
     entryPath = StepPath.of(0);
     caller = null;
   }
 
-  EntryScope(CausalContext caller, Site site) {
+  EntryScope(CausalContext caller, Site site, Redactor redactor) {
+    this.redactor = redactor;
     this.caller = caller;
     this.site = site;
     traceId = caller.traceId();
@@ -44,6 +53,31 @@ final class EntryScope {
     entryPath = caller.label().path().appendStep(0);
     lockDigest = caller.lockDigest();
     detached = caller.detached();
+  }
+
+  void emitEvent(Event event) {
+    AgentRuntime.getBackend().emit(event, this);
+  }
+
+  /** Ends the hold on events, once the response has revealed the credentials that it issues. */
+  void releaseEvents() {
+    eventsReleased = true;
+  }
+
+  @Override
+  public boolean isReleased() {
+    return eventsReleased;
+  }
+
+  @Override
+  public Event reviseEvent(Event event) {
+    if (!redactor.getCredentials().hasLateCredentials()) {
+      return event;
+    }
+    if (scrubber == null) {
+      scrubber = new EventScrubber(redactor.getCredentials());
+    }
+    return scrubber.scrubEvent(event);
   }
 
   Site getSite() {

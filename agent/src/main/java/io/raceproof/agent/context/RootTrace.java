@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -27,11 +28,12 @@ public final class RootTrace {
   /** Starts the trace without activating it. In replay mode it blocks until admitted. */
   public static RootTrace start(String endpoint, Operation operation, List<MessageLink> messages) {
     Backend backend = AgentRuntime.getBackend();
-    Entry entry = Entry.startRoot(Entry.generateTraceId(), endpoint, true);
+    Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry(operation.request());
+    Entry entry = Entry.startDetached(Entry.generateTraceId(), endpoint, redactor);
     if (backend.isReplay()) {
       Event pending =
           entry.createEvent(withCompletion(operation, Completion.PENDING), List.of(), messages);
-      entry = Entry.startRoot(backend.admitRootEntry(pending), endpoint, true);
+      entry = Entry.startDetached(backend.admitRootEntry(pending), endpoint, redactor);
     }
     return new RootTrace(entry, operation, messages);
   }

@@ -69,11 +69,6 @@ public final class Task implements Joinable {
     return scope.redactor;
   }
 
-  /** Sets the redactor of all tasks of this task's entry. */
-  public void setRedactor(Redactor redactor) {
-    scope.redactor = redactor;
-  }
-
   public @Nullable Object getBackendState() {
     return backendState;
   }
@@ -222,6 +217,6 @@ public final class Task implements Joinable {
     Step step = Step.start(scope, label, scope.getSite());
     Operation operation =
         new Operation(Protocol.RUNTIME, "", content, Bytes.EMPTY, Completion.REPLIED);
-    AgentRuntime.getBackend().emit(step.createEvent(kind, step.startMicros(), operation));
+    scope.emitEvent(step.createEvent(kind, step.startMicros(), operation));
   }
 }

@@ -63,10 +63,14 @@ public final class BodyCapture {
     return !overflowed && (ended || length == expectedLength);
   }
 
+  synchronized byte[] getContent() {
+    content = length == content.length ? content : Arrays.copyOf(content, length);
+    return content;
+  }
+
   /** Returns the redacted body. {@code contentEncoding} is that header's value, if any. */
   synchronized HttpBody toBody(@Nullable String contentEncoding, Redactor redactor) {
-    byte[] captured = length == content.length ? content : Arrays.copyOf(content, length);
-    byte[] redacted = EncodedBodies.redact(captured, contentEncoding, redactor);
+    byte[] redacted = EncodedBodies.redact(getContent(), contentEncoding, redactor);
     HttpBody.Capture capture =
         redacted != null && isComplete() ? HttpBody.Capture.COMPLETE : HttpBody.Capture.TRUNCATED;
     return new HttpBody(capture, redacted == null ? Bytes.EMPTY : Bytes.wrap(redacted));

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Call;
 import io.raceproof.agent.context.Joinable;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -70,6 +71,7 @@ public final class ClientExchange implements Joinable {
     }
     status = statusCode;
     responseHeaders = headers;
+    headers.addCredentialsTo(redactor, EntryCredentials.Source.RESPONSE_HEADER);
     bodiesAtCallee =
         call.receiveReply(headers.getContext()) && !headers.areBodiesAtCaller() && !replay;
     boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");

@@ -1,8 +1,8 @@
 package io.raceproof.agent.http;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
-import io.raceproof.agent.redact.RequestCredentials;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.ArrayList;
@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Collects the redacted headers of one message. Not thread-safe. */
 public final class HeaderCapture {
   private final List<HttpHeader> recorded = new ArrayList<>(4);
-  private @Nullable RequestCredentials credentials;
+  private List<RedactedValue> credentialValues = List.of();
   private @Nullable String context;
   private @Nullable String contentEncoding;
   private long contentLength = -1;
   private boolean chunked;
   private boolean bodiesAtCaller;
+
+  private record RedactedValue(String original, String redacted) {}
 
   /** Adds a header. Those of the transport and of tracing are interpreted, but not recorded. */
   public void add(String name, String value) {
@@ -46,8 +48,8 @@ public final class HeaderCapture {
         String redacted = AgentRuntime.getRedactor().redactHeader(lowerName, value);
         recorded.add(new HttpHeader(lowerName, redacted));
         if (!redacted.equals(value)) {
-          credentials = credentials == null ? new RequestCredentials() : credentials;
-          credentials.addHeader(value, redacted);
+          credentialValues = credentialValues.isEmpty() ? new ArrayList<>(2) : credentialValues;
+          credentialValues.add(new RedactedValue(value, redacted));
         }
       }
     }
@@ -65,13 +67,11 @@ public final class HeaderCapture {
     return capture;
   }
 
-  /** Returns the redactor for the work of the request to {@code uri} that has these headers. */
-  Redactor createRedactor(String uri) {
-    if (credentials == null) {
-      return AgentRuntime.getProcessRedactor();
+  /** Makes {@code redactor} replace these headers' credentials throughout its entry. */
+  void addCredentialsTo(Redactor redactor, EntryCredentials.Source source) {
+    for (RedactedValue value : credentialValues) {
+      redactor.getCredentials().addHeader(value.original, value.redacted, source);
     }
-    credentials.removePathValues(uri.split("\\?", 2)[0]);
-    return AgentRuntime.getProcessRedactor().withCredentials(credentials);
   }
 
   List<HttpHeader> getRecorded() {

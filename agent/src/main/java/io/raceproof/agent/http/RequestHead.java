@@ -39,10 +39,12 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
 
   /** Returns the method and the path with its ids generalized. */
   String inferEndpoint() {
+    return method + " " + ENDPOINTS.generalizePath(getPath());
+  }
+
+  String getPath() {
     int queryIndex = uri.indexOf('?');
-    return method
-        + " "
-        + ENDPOINTS.generalizePath(queryIndex < 0 ? uri : uri.substring(0, queryIndex));
+    return queryIndex < 0 ? uri : uri.substring(0, queryIndex);
   }
 
   Operation createOperation(

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Entry;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.Bytes;
@@ -42,8 +43,10 @@ public final class ServerExchange {
   public ServerExchange(RequestHead head) {
     this.head = head;
     HeaderCapture headers = head.headers();
-    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint());
-    entry.getTask().setRedactor(headers.createRedactor(head.uri()));
+    Redactor redactor =
+        AgentRuntime.getProcessRedactor().createForRequest(head.method(), head.getPath());
+    headers.addCredentialsTo(redactor, EntryCredentials.Source.REQUEST_HEADER);
+    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint(), redactor);
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
   }
 
@@ -94,6 +97,7 @@ public final class ServerExchange {
     }
     status = statusCode;
     responseHeaders = headers;
+    headers.addCredentialsTo(getTask().getRedactor(), EntryCredentials.Source.RESPONSE_HEADER);
     CausalContext context = entry.respond();
     if (head.headers().getContext() != null) {
       setHeader.accept(CausalContext.HEADER_NAME, context.formatHeader());
@@ -115,6 +119,7 @@ public final class ServerExchange {
       Bytes response = Bytes.EMPTY;
       if (responseHeaders != null) {
         responseBody.markEnd();
+        redactor.addBareToken(responseBody.getContent());
         response =
             new RecordedResponse(
                     status,

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.emitter.Emitter;
 import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.emitter.EventBuffer;
+import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.concurrent.DaemonThreads;
@@ -66,8 +67,8 @@ public final class RecordBackend implements Backend {
   }
 
   @Override
-  public void emit(Event event) {
-    buffer.emitEvent(event);
+  public void emit(Event event, EventHold hold) {
+    buffer.emitEvent(event, hold);
   }
 
   @Override

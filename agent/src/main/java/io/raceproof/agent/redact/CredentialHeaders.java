@@ -3,6 +3,7 @@ package io.raceproof.agent.redact;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,7 @@ final class CredentialHeaders {
     }
   }
 
-  private static boolean containsAny(String name, String[] parts) {
+  static boolean containsAny(String name, String[] parts) {
     for (String part : parts) {
       if (name.contains(part)) {
         return true;

@@ -1,5 +1,6 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.redis.SpringSessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +23,13 @@ public final class Redactor {
   private final @Nullable Tokenizer tokenizer;
   private final FieldValues fields;
   private final FieldValues claims;
-  private final RequestCredentials credentials;
+  private final FieldValues loginTokenFields;
+
+  /** Fields that are redacted only if their value is opaque, and then throughout the entry. */
+  private final FieldValues tokenFields;
+
+  private final FetchedCredentials fetched;
+  private final EntryCredentials credentials;
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
     tokenizer = key == null ? null : new Tokenizer(key);
@@ -41,19 +48,46 @@ public final class Redactor {
     fields = new FieldValues(names);
     names.addAll(List.of("token", "secret", "credentials"));
     claims = new FieldValues(names);
-    credentials = new RequestCredentials();
+    tokenFields = new FieldValues(TokenFields.NAMES);
+    loginTokenFields = new FieldValues(TokenFields.LOGIN_NAMES);
+    fetched = new FetchedCredentials();
+    credentials = new EntryCredentials(fetched);
   }
 
-  private Redactor(Redactor base, RequestCredentials credentials) {
+  private Redactor(Redactor base, String path, boolean login) {
     tokenizer = base.tokenizer;
     fields = base.fields;
     claims = base.claims;
-    this.credentials = credentials;
+    fetched = base.fetched;
+    loginTokenFields = base.loginTokenFields;
+    tokenFields = login ? loginTokenFields : base.tokenFields;
+    credentials = new EntryCredentials(path);
   }
 
-  /** Returns a redactor that also replaces {@code requestCredentials} wherever they occur. */
-  public Redactor withCredentials(RequestCredentials requestCredentials) {
-    return requestCredentials.isEmpty() ? this : new Redactor(this, requestCredentials);
+  /**
+   * Returns a redactor for one delivery or job run. It replaces each credential that it has seen,
+   * or that was in {@code redactedMessage}, wherever that occurs.
+   */
+  public Redactor createForEntry(Bytes redactedMessage) {
+    Redactor scanner = new Redactor(this, "", false);
+    scanner.redactValue(redactedMessage.unwrap());
+    Redactor redactor = new Redactor(this, "", false);
+    for (EntryCredentials.Credential token : scanner.credentials.getCredentials()) {
+      EntryCredentials.Credential credential = fetched.findCredential(token.secret());
+      if (credential != null) {
+        redactor.credentials.addWithDecodedForms(credential);
+      }
+    }
+    return redactor;
+  }
+
+  /** As {@link #createForEntry}, for a request. {@code path} has no query. */
+  public Redactor createForRequest(String method, String path) {
+    return new Redactor(this, path, TokenFields.isLogin(method, path));
+  }
+
+  public EntryCredentials getCredentials() {
+    return credentials;
   }
 
   /** Uses the cluster's key or, without {@code credentialsDirectory}, this user's local key. */
@@ -81,8 +115,21 @@ public final class Redactor {
       tokenizer.replaceText(key, sessionIdIndex, key.length);
       return key;
     }
+    byte[] withoutJwts = redactJwts(value, tokenizer);
     return credentials.replaceOccurrences(
-        value, redactFieldsAndCards(redactJwts(value, tokenizer), fields, tokenizer));
+        value,
+        credentials.addDifferences(
+            withoutJwts,
+            tokenFields.redact(withoutJwts, tokenizer),
+            EntryCredentials.Source.FIELD,
+            redactFieldsAndCards(withoutJwts, fields, tokenizer)));
+  }
+
+  /** Recognizes the token of a login whose {@code responseBody} consists of nothing else. */
+  public void addBareToken(byte[] responseBody) {
+    if (tokenFields == loginTokenFields && TokenFields.isBareToken(responseBody)) {
+      redactField("token", responseBody);
+    }
   }
 
   private byte[] redactJwts(byte[] value, Tokenizer tokenizer) {
@@ -113,11 +160,20 @@ public final class Redactor {
 
   /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */
   public byte[] redactField(String name, byte[] value) {
-    if (tokenizer == null || !fields.containsName(name)) {
+    if (tokenizer == null || !(fields.containsName(name) || tokenFields.containsName(name))) {
       return redactValue(value);
     }
-    byte[] result = redactJwts(value, tokenizer).clone();
+    byte[] withoutJwts = redactJwts(value, tokenizer);
+    byte[] result = withoutJwts.clone();
     tokenizer.replaceText(result, 0, result.length);
+    if (tokenFields.containsName(name)) {
+      byte[] withoutTokens =
+          credentials.addDifferences(
+              withoutJwts, result, EntryCredentials.Source.FIELD, redactValue(value));
+      if (!fields.containsName(name)) {
+        return withoutTokens;
+      }
+    }
     return restoreCardTokens(value, CardNumbers.redact(value, tokenizer), result);
   }
 

@@ -4,6 +4,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Hook;
+import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
@@ -96,7 +97,7 @@ public final class ReplayBackend implements Backend {
   }
 
   @Override
-  public void emit(Event event) {
+  public void emit(Event event, EventHold hold) {
     host.sendMessage(new AgentMessage.EventCompleted(event));
   }
 

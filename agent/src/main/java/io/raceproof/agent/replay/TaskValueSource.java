@@ -18,6 +18,9 @@ final class TaskValueSource {
   /** Each derived reading advances the clocks, so that a loop which polls one ends. */
   private static final long TICK_NANOS = 1000;
 
+  private static final long UUID_VERSION_MASK = 0xf000;
+  private static final long UUID_VERSION_4 = 0x4000;
+
   private final long seed;
   private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
   private final Map<Caller, Long> derivedCounts = new HashMap<>();
@@ -63,7 +66,14 @@ final class TaskValueSource {
   private long deriveRandomBits(Caller caller) {
     long callerSeed =
         Hashing.combineHashes(Hashing.hashText(caller.source().name()), caller.hash());
-    return Hashing.combineHashes(
-        Hashing.combineHashes(seed, callerSeed), derivedCounts.merge(caller, 1L, Long::sum));
+    long count = derivedCounts.merge(caller, 1L, Long::sum);
+    long bits = Hashing.combineHashes(Hashing.combineHashes(seed, callerSeed), count);
+    if (caller.source() != Source.UUID_BITS) {
+      return bits;
+    }
+    // The first half of a UUID holds the version, and the second the variant.
+    return count % 2 == 1
+        ? (bits & ~UUID_VERSION_MASK) | UUID_VERSION_4
+        : (bits & (-1L >>> 2)) | Long.MIN_VALUE;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.json.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,8 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -180,7 +183,7 @@ class RedactorTest {
   void anOpaqueCredentialHasItsHeadersTokenInStoreKeys() {
     String secret = "0123456789abcdefXYZ";
     String token = redactor.redactHeader("x-api-key", secret);
-    Redactor scoped = redactor.withCredentials(captureHeader("authorization", "Bearer " + secret));
+    Redactor scoped = receiveHeader("/", "authorization", "Bearer " + secret);
 
     assertThat(scoped.redactText("token:" + secret))
         .isEqualTo("token:" + token)
@@ -197,23 +200,70 @@ class RedactorTest {
     assertThat(Base64.getDecoder().decode(token))
         .asString(UTF_8)
         .isNotEqualTo(sessionId)
-        .isEqualTo(redactor.withCredentials(captureHeader("cookie", cookie)).redactText(sessionId));
+        .isEqualTo(receiveHeader("/", "cookie", cookie).redactText(sessionId));
   }
 
   @Test
   void keepsShortCookieValuesAndIdsFromThePath() {
-    RequestCredentials credentials =
-        captureHeader("cookie", "theme=dark; cart=0123456789abcdefXYZ");
-    credentials.removePathValues("/carts/0123456789abcdefXYZ");
+    Redactor scoped =
+        receiveHeader(
+            "/carts/0123456789abcdefXYZ", "cookie", "theme=dark; cart=0123456789abcdefXYZ");
 
-    assertThat(redactor.withCredentials(credentials).redactText("dark:0123456789abcdefXYZ"))
-        .isEqualTo("dark:0123456789abcdefXYZ");
+    assertThat(scoped.redactText("dark:0123456789abcdefXYZ")).isEqualTo("dark:0123456789abcdefXYZ");
   }
 
-  private RequestCredentials captureHeader(String name, String value) {
-    RequestCredentials credentials = new RequestCredentials();
-    credentials.addHeader(value, redactor.redactHeader(name, value));
-    return credentials;
+  @Test
+  void aTokenColumnHasTheHeadersTokenThroughoutItsEntry() {
+    String secret = "0123456789abcdefXYZ";
+    String token = redactor.redactHeader("x-api-key", secret);
+    Redactor scoped = redactor.createForEntry(Bytes.EMPTY);
+
+    assertThat(scoped.redactField("token", secret.getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo(token);
+    assertThat(scoped.redactText("session:" + secret)).isEqualTo("session:" + token);
+    assertThat(redactor.redactText("session:" + secret)).isEqualTo("session:" + secret);
+  }
+
+  @Test
+  void aDeliveryReplacesTheCredentialsOfItsMessage() {
+    String secret = "0123456789abcdefXYZ";
+    Bytes message = Bytes.ofUtf8(redactor.redactText("{\"token\":\"" + secret + "\"}"));
+
+    assertThat(redactor.createForEntry(message).redactText("session:" + secret))
+        .isEqualTo("session:" + redactor.redactHeader("x-api-key", secret));
+  }
+
+  @Test
+  void redactsMoreTokenFieldsThanAnEntryRemembers() {
+    String rows =
+        IntStream.range(1000, 1200)
+            .mapToObj(index -> "{\"token\":\"topsecretvalue" + index + "\"}")
+            .collect(Collectors.joining(","));
+
+    assertThat(redactor.createForEntry(Bytes.EMPTY).redactText(rows))
+        .hasSameSizeAs(rows)
+        .doesNotContain("topsecretvalue");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"token\":\"tok_visa\"}",
+        "{\"token\":1799383488215000123}",
+        "{\"sessionId\":\"8fc253ba-9bd5-457c-b99d-5360a13a6d4f\"}"
+      })
+  void keepsShortTokensCountersAndSessionIdsOutsideALogin(String text) {
+    assertThat(redactor.createForRequest("POST", "/bookings").redactText(text)).isEqualTo(text);
+  }
+
+  private Redactor receiveHeader(String path, String name, String value) {
+    Redactor scoped = redactor.createForRequest("GET", path);
+    scoped
+        .getCredentials()
+        .addHeader(
+            value, redactor.redactHeader(name, value), EntryCredentials.Source.REQUEST_HEADER);
+    return scoped;
   }
 
   private record User(String name, String password, Map<String, String> details)

@@ -1,10 +1,10 @@
 package io.raceproof.agent.hook.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.example.redis.RedisApplication;
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.RedisProcess;
 import io.raceproof.agent.testing.SerialGateHost;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.codec.Bytes;
@@ -15,16 +15,13 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.gate.AgentMessage.GateReached;
-import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.Resp;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -50,11 +47,10 @@ import org.junit.jupiter.params.provider.CsvSource;
   "lettuce-core, '', ''"
 })
 class RedisClientIT {
-  private static final String PASSWORD = "server-password";
 
   private static String server;
   private static List<String> javaArguments;
-  private static Process redis;
+  private static RedisProcess redis;
   private static List<Event> events;
   private static List<UnwatchedOperation> unwatched;
 
@@ -71,28 +67,9 @@ class RedisClientIT {
   @BeforeParameterizedClassInvocation
   static void runApplication(
       String library, String version, String uriQuery, @TempDir Path directory) throws IOException {
-    int port = LoopbackPorts.findFreePort();
-    server = "redis://127.0.0.1:" + port;
-    Path log = directory.resolve("log");
-    redis =
-        new ProcessBuilder(
-                "sh",
-                "-c",
-                "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
-                "sh",
-                "--bind",
-                "127.0.0.1",
-                "--port",
-                Integer.toString(port),
-                "--requirepass",
-                PASSWORD)
-            .directory(directory.toFile())
-            .redirectOutput(log.toFile())
-            .start();
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(() -> Files.readString(log).contains("Ready to accept"));
-    String uri = "redis://:" + PASSWORD + "@localhost:" + port + "/2" + uriQuery;
+    redis = new RedisProcess(directory);
+    server = "redis://127.0.0.1:" + redis.getPort();
+    String uri = redis.getUri() + "/2" + uriQuery;
     javaArguments =
         List.of(
             "-cp",
@@ -113,7 +90,7 @@ class RedisClientIT {
 
   @AfterParameterizedClassInvocation(injectArguments = false)
   static void stopServer() {
-    redis.destroyForcibly().onExit().join();
+    redis.close();
   }
 
   @Test
@@ -178,7 +155,7 @@ class RedisClientIT {
   void recordsNoSecret() {
     assertThat(events.toString())
         .contains("ann")
-        .doesNotContain(PASSWORD, "hunter2", "4111111111111111");
+        .doesNotContain(RedisProcess.PASSWORD, "hunter2", "4111111111111111");
   }
 
   @Test

@@ -1,0 +1,59 @@
+package io.raceproof.agent.redact;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The names under which bodies, queries, hashes and rows carry bearer and session tokens. */
+final class TokenFields {
+  static final List<String> NAMES =
+      List.of(
+          "token",
+          "access_token",
+          "refresh_token",
+          "id_token",
+          "auth_token",
+          "api_token",
+          "bearer",
+          "bearer_token",
+          "login_token",
+          "user_token",
+          "session_token",
+          "session_key",
+          "reset_token",
+          "secret",
+          "client_secret",
+          "api_key");
+
+  /** Outside a login, a session is as likely to be a business object whose id others record. */
+  static final List<String> LOGIN_NAMES = addNames(NAMES, "session", "session_id", "sid");
+
+  private static final String[] LOGIN_WORDS = {
+    "login", "logon", "signin", "sign-in", "sign_in", "signup", "authenticate", "auth/"
+  };
+
+  private static final Pattern BARE_TOKEN = Pattern.compile("[\\w.~+/=-]+");
+
+  private TokenFields() {}
+
+  static boolean isLogin(String method, String path) {
+    String lowerPath = path.toLowerCase(Locale.ROOT);
+    return CredentialHeaders.containsAny(lowerPath, LOGIN_WORDS)
+        || (method.equals("POST")
+            && (lowerPath.endsWith("/auth")
+                || lowerPath.endsWith("/session")
+                || lowerPath.endsWith("/sessions")));
+  }
+
+  static boolean isBareToken(byte[] body) {
+    return BARE_TOKEN.matcher(new String(body, StandardCharsets.ISO_8859_1)).matches();
+  }
+
+  private static List<String> addNames(List<String> names, String... addedNames) {
+    List<String> extended = new ArrayList<>(names);
+    extended.addAll(List.of(addedNames));
+    return extended;
+  }
+}

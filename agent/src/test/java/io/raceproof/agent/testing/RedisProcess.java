@@ -1,0 +1,53 @@
+package io.raceproof.agent.testing;
+
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.protocol.io.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A real Redis server on a free loopback port, which requires a password. */
+public final class RedisProcess implements AutoCloseable {
+  public static final String PASSWORD = "server-password";
+
+  private final int port = LoopbackPorts.findFreePort();
+  private final Process process;
+
+  public RedisProcess(Path directory) throws IOException {
+    Path log = directory.resolve("log");
+    process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
+                "sh",
+                "--bind",
+                "127.0.0.1",
+                "--port",
+                Integer.toString(port),
+                "--requirepass",
+                PASSWORD)
+            .directory(directory.toFile())
+            .redirectOutput(log.toFile())
+            .start();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> Files.readString(log).contains("Ready to accept"));
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Returns the URI for a client, without a database. */
+  public String getUri() {
+    return "redis://:" + PASSWORD + "@localhost:" + port;
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}
