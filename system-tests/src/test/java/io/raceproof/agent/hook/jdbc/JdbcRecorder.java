@@ -6,6 +6,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -80,7 +81,7 @@ public final class JdbcRecorder implements Backend {
   }
 
   @Override
-  public void emit(Event event) {
+  public void emit(Event event, EventHold hold) {
     if (event.kind() == EventKind.COMMAND) {
       commands.add(event);
     }
