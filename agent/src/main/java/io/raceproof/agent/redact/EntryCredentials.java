@@ -67,7 +67,7 @@ public final class EntryCredentials {
   byte[] addDifferences(byte[] original, byte[] tokenized, Source source, byte[] redacted) {
     byte[] result = redacted;
     int length = original.length;
-    for (int end = 0; tokenized != original; ) {
+    for (int end = 0; tokenized != original && end < length; ) {
       int offset = Arrays.mismatch(original, end, length, tokenized, end, length);
       if (offset < 0) {
         break;
