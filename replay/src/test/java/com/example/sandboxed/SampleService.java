@@ -16,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,6 +40,7 @@ public final class SampleService {
   private final HttpClient client = HttpClient.newHttpClient();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
   private final Timer timer = new Timer();
+  private final Queue<Runnable> polledQueue = new ConcurrentLinkedQueue<>();
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicInteger requestCount = new AtomicInteger();
   private String startupReply = "";
@@ -58,6 +61,7 @@ public final class SampleService {
     scheduler.scheduleWithFixedDelay(new HourlyJob(), 1, 1, HOURS);
     timer.schedule(new HourlyTimerTask(), HOURS.toMillis(1), HOURS.toMillis(1));
     new Thread(new HourlyLoop()).start();
+    new Thread(this::pollQueue).start();
     HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
     server.setExecutor(Executors.newCachedThreadPool());
     server.createContext("/", this::handleExchange);
@@ -93,6 +97,7 @@ public final class SampleService {
       case "/future-get" -> callDependency("echo").get(TIMEOUT_MILLIS, MILLISECONDS);
       case "/or-timeout" -> callDependency("echo").orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
       case "/thread-join" -> callOnThread();
+      case "/polled" -> callThroughPolledQueue();
       case "/timer" -> delayWithTimer();
       case "/monitor" -> callUnderMonitor();
       case "/try-lock" -> callUnderLock();
@@ -105,6 +110,23 @@ public final class SampleService {
               .join();
       default -> throw new IllegalArgumentException(exchange.getRequestURI().getPath());
     };
+  }
+
+  private String callThroughPolledQueue() {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    polledQueue.add(() -> reply.complete(callDependency("echo").join()));
+    return reply.join();
+  }
+
+  private void pollQueue() {
+    while (true) {
+      Runnable work = polledQueue.poll();
+      if (work == null) {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(5));
+      } else {
+        work.run();
+      }
+    }
   }
 
   private String callOnThread() throws Exception {

@@ -1,19 +1,23 @@
 package io.raceproof.agent.callsite;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.util.WeakIdentityMap;
 import java.nio.Buffer;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the application's queue operations; see {@link Replacements}. An element put in a {@link
- * BlockingQueue} carries a forked task to the worker that takes it.
+ * Replaces the application's queue operations; see {@link Replacements}. An element put in a
+ * concurrent queue carries a forked task to the worker that takes it.
  */
 public final class QueueCalls {
   private static final WeakIdentityMap<Object, HandOffs> HAND_OFFS = new WeakIdentityMap<>();
@@ -54,7 +58,11 @@ public final class QueueCalls {
 
   public static <E> @Nullable E poll(Queue<E> queue) {
     beginWait(queue);
-    return receiveElement(queue, queue.poll());
+    E element = queue.poll();
+    if (element == null && isConcurrent(queue)) {
+      AgentRuntime.getBackend().addQueuePoller(queue);
+    }
+    return receiveElement(queue, element);
   }
 
   public static <E> @Nullable E poll(BlockingQueue<E> queue, long timeout, TimeUnit unit)
@@ -64,6 +72,16 @@ public final class QueueCalls {
   }
 
   private static <X extends Exception> boolean sendElement(
+      Queue<?> queue, Object element, Insertion<X> insertion) throws X {
+    if (!isConcurrent(queue)) {
+      return insertion.insert();
+    }
+    boolean inserted = insertWithTask(queue, element, insertion);
+    AgentRuntime.getBackend().wakeQueuePollers(queue);
+    return inserted;
+  }
+
+  private static <X extends Exception> boolean insertWithTask(
       Queue<?> queue, Object element, Insertion<X> insertion) throws X {
     Task task = isWorkItem(queue, element) ? Tracer.forkCurrentTask() : null;
     if (task == null) {
@@ -83,7 +101,7 @@ public final class QueueCalls {
   }
 
   private static void beginWait(Queue<?> queue) {
-    if (queue instanceof BlockingQueue && HAND_OFFS.get(queue) != null) {
+    if (isConcurrent(queue) && HAND_OFFS.get(queue) != null) {
       Loops.beginQueueWait();
     }
   }
@@ -96,9 +114,21 @@ public final class QueueCalls {
     return element;
   }
 
-  /** A queue of connections or buffers is a pool, whose elements carry no work. */
-  private static boolean isWorkItem(Queue<?> queue, Object element) {
-    return queue instanceof BlockingQueue
-        && !(element instanceof AutoCloseable || element instanceof Buffer);
+  private static boolean isConcurrent(Queue<?> queue) {
+    return queue instanceof ConcurrentLinkedQueue
+        || queue instanceof ConcurrentLinkedDeque
+        || queue instanceof BlockingQueue;
+  }
+
+  /**
+   * A queue of connections or buffers is a pool, whose elements carry no work. So is a non-blocking
+   * queue of anything but the application's objects.
+   */
+  private static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
+    return element != null
+        && isConcurrent(queue)
+        && !(element instanceof AutoCloseable || element instanceof Buffer)
+        && (queue instanceof BlockingQueue
+            || CodeOwner.classify(element.getClass()) == CodeOwner.APPLICATION);
   }
 }

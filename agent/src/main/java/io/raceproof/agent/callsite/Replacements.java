@@ -51,7 +51,7 @@ final class Replacements {
         CompletableFuture.class);
     addRule(
         QueueCalls.class,
-        "util/Queue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue",
+        "util/Queue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue util/concurrent/ConcurrentLinkedQueue util/concurrent/ConcurrentLinkedDeque",
         Queue.class,
         BlockingQueue.class);
   }

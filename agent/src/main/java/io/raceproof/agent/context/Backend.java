@@ -35,6 +35,12 @@ public interface Backend extends UnwatchedCounter {
   /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
   default void shutDown() {}
 
+  /** Notes that the calling thread has polled the in-process {@code queue} and found it empty. */
+  default void addQueuePoller(Object queue) {}
+
+  /** Ends the virtual sleep of the background threads that poll {@code queue}. */
+  default void wakeQueuePollers(Object queue) {}
+
   /** Whether this is replay mode. The methods below are called only if it is. */
   default boolean isReplay() {
     return false;

@@ -155,6 +155,16 @@ public final class ReplayBackend implements Backend {
     return true;
   }
 
+  @Override
+  public void addQueuePoller(Object queue) {
+    time.addQueuePoller(queue);
+  }
+
+  @Override
+  public void wakeQueuePollers(Object queue) {
+    time.wakeQueuePollers(queue);
+  }
+
   private CompletableFuture<Void> enterGate(boolean poll, Event pending) {
     CompletableFuture<Void> released = new CompletableFuture<>();
     host.sendRequest(

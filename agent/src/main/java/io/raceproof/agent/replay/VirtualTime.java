@@ -2,12 +2,16 @@ package io.raceproof.agent.replay;
 
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.AgentMessage.TimerKind;
 import io.raceproof.protocol.gate.TaskValues;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,8 @@ final class VirtualTime {
   private static final Object OUTSIDE_RUN = new Object();
 
   private final HostClient host;
+  private final WeakIdentityMap<Object, Set<Thread>> pollersByQueue = new WeakIdentityMap<>();
+  private final WeakIdentityMap<Thread, Boolean> wokenPollers = new WeakIdentityMap<>();
 
   VirtualTime(HostClient host) {
     this.host = host;
@@ -50,13 +56,33 @@ final class VirtualTime {
   void sleep(long nanos) throws InterruptedException {
     try (VirtualTimer timer =
         new VirtualTimer(Tracer.getCurrentTask(), TimerKind.SLEEP, nanos, LockSupport::unpark)) {
-      while (!timer.expired) {
+      while (!timer.expired && !isWokenPoller()) {
         LockSupport.park(this);
         if (Thread.interrupted()) {
           throw new InterruptedException("sleep interrupted");
         }
       }
     }
+  }
+
+  /** The host never ends a sleep outside the run, so a loop that polls and sleeps needs waking. */
+  void addQueuePoller(Object queue) {
+    if (Tracer.getCurrentTask() == null) {
+      pollersByQueue
+          .computeIfAbsent(queue, key -> ConcurrentHashMap.newKeySet())
+          .add(Thread.currentThread());
+    }
+  }
+
+  void wakeQueuePollers(Object queue) {
+    for (Thread poller : Objects.requireNonNullElse(pollersByQueue.get(queue), Set.<Thread>of())) {
+      wokenPollers.put(poller, true);
+      LockSupport.unpark(poller);
+    }
+  }
+
+  private boolean isWokenPoller() {
+    return Tracer.getCurrentTask() == null && wokenPollers.remove(Thread.currentThread()) != null;
   }
 
   /** Parks the calling thread once, and returns whether the timeout expired. */

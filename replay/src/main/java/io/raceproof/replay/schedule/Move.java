@@ -7,6 +7,8 @@ record Move(int actor, Readiness readiness, Action action) {
   /** In order of preference. */
   enum Readiness {
     READY,
+    /** One of many sleeps in a row, as in a loop that polls a future. */
+    BUSY_WAITING,
     /** A sleep, which ends once its actor has nothing else to do. */
     SLEEPING,
     /** A retry that cannot succeed before another actor moves, or a poll of an empty queue. */

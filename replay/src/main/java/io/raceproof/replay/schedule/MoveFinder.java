@@ -4,6 +4,7 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.Verdict;
@@ -18,15 +19,20 @@ import io.raceproof.replay.stub.StubReplies;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in one run, and how to make it happen. Not thread-safe. */
 final class MoveFinder {
+  private static final int MIN_BUSY_WAIT_SLEEP_COUNT = 8;
+
   private final RunContext context;
   private final Testbed testbed;
   private final ReplayPlan plan;
@@ -35,6 +41,10 @@ final class MoveFinder {
   private final Deliveries deliveries;
   private final Map<Integer, Event> unstartedRoots = new LinkedHashMap<>();
   private final RecordedTimeouts timeouts;
+
+  /** The sleeps since the latest completed event, by the next step of their task. */
+  private final Map<EventId, Integer> sleepCounts = new HashMap<>();
+
   private Verdict.@Nullable Inconclusive doubt;
 
   MoveFinder(RunContext context, Schedule schedule, RunLog log) {
@@ -80,6 +90,7 @@ final class MoveFinder {
   void collectEvents() {
     for (Event event : testbed.takeCompletedEvents()) {
       RunStep step = log.addCompletion(event);
+      sleepCounts.clear();
       if (Events.isPublish(event)) {
         deliveries.addPublished(step);
       }
@@ -123,16 +134,11 @@ final class MoveFinder {
       } else if (gate instanceof Gate.Timer timer
           && isActive(log.findActor(timer))
           && (timer.kind() == Gate.Timer.Kind.SLEEP || timeouts.expiredInProduction(timer))) {
-        moves.add(
-            new Move(
-                log.findActor(timer),
-                timer.kind() == Gate.Timer.Kind.SLEEP
-                    ? Move.Readiness.SLEEPING
-                    : Move.Readiness.READY,
-                () -> testbed.releaseGate(timer)));
+        moves.add(new Move(log.findActor(timer), getReadiness(timer), () -> releaseTimer(timer)));
       }
     }
     moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
+    removeBusyWaits(moves);
     if (isOrderAmbiguous(moves)) {
       doubt =
           new Verdict.Inconclusive(
@@ -140,6 +146,34 @@ final class MoveFinder {
               "synchronize the collectors' clocks");
     }
     return moves;
+  }
+
+  private Move.Readiness getReadiness(Gate.Timer timer) {
+    if (timer.kind() != Gate.Timer.Kind.SLEEP) {
+      return Move.Readiness.READY;
+    }
+    return sleepCounts.getOrDefault(new EventId(timer.traceId(), timer.path()), 0)
+            >= MIN_BUSY_WAIT_SLEEP_COUNT
+        ? Move.Readiness.BUSY_WAITING
+        : Move.Readiness.SLEEPING;
+  }
+
+  private void releaseTimer(Gate.Timer timer) {
+    sleepCounts.merge(new EventId(timer.traceId(), timer.path()), 1, Integer::sum);
+    testbed.releaseGate(timer);
+  }
+
+  /** A task that sleeps until its actor's held-back move is done would otherwise run for ever. */
+  private static void removeBusyWaits(List<Move> moves) {
+    Set<Integer> waitingActors =
+        moves.stream()
+            .filter(move -> move.readiness().compareTo(Move.Readiness.FUTILE) >= 0)
+            .map(Move::actor)
+            .collect(Collectors.toSet());
+    moves.removeIf(
+        move ->
+            move.readiness() == Move.Readiness.BUSY_WAITING
+                && waitingActors.contains(move.actor()));
   }
 
   /** Whether the run can only go on by breaking one of several orders that may have been real. */

@@ -148,6 +148,16 @@ class LocalTestbedIT {
   }
 
   @Test
+  void workerThatPollsAQueueContinuesTheRequestsTrace() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    fixture.injectRequest(FIRST, 7, "/polled");
+
+    assertThat(fixture.getOnlyGate(Gate.Call.class).event().position().traceId()).isEqualTo(7);
+    fixture.answerCall("reply");
+    assertThat(fixture.takeResponses()).containsExactly("reply");
+  }
+
+  @Test
   void hookThatTurnsOffMakesTheReplayInconclusive() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
 
@@ -182,7 +192,7 @@ class LocalTestbedIT {
             .toList();
     fixture.beginNextRun(new Trace(1, recorded));
     fixture.injectRequest(FIRST, 1, "/values");
-    assertThat(fixture.takeResponses()).containsExactly("7 00000000-006a-4fc0-8000-0000006acfc0");
+    assertThat(fixture.takeResponses()).containsExactly("7 00000000-006a-cfc0-0000-0000006acfc0");
   }
 
   @Test
