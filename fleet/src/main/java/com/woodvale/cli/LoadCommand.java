@@ -25,14 +25,24 @@ final class LoadCommand implements Callable<Integer> {
       description = "This host's index in the host list. Default: 0.")
   int hostIndex;
 
+  @Option(
+      names = "--no-upload",
+      description =
+          "Leave the audit in the data directory, instead of also sending it to the first Redis shard. Copy it to the scoring host.")
+  boolean skipsUpload;
+
   @Override
   public Integer call() {
     DataDirectory directory = data.getDirectory();
     LoadGenerator.Share share = load.buildShare(directory.readTopology(), hostIndex);
     AuditExchange exchange = new AuditExchange(share.topology());
-    exchange.deleteAudit(hostIndex);
+    if (!skipsUpload) {
+      exchange.deleteAudit(hostIndex);
+    }
     HostAudit audit = FleetRun.sendTraffic(directory, share);
-    exchange.uploadAudit(hostIndex, audit);
+    if (!skipsUpload) {
+      exchange.uploadAudit(hostIndex, audit);
+    }
     return FlowAudit.sumCounts(audit.flows()).failed() == 0 ? 0 : 1;
   }
 }

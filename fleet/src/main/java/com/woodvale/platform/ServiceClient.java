@@ -53,12 +53,19 @@ public final class ServiceClient {
 
   /** As {@link #call}, for high request rates. */
   public Document callWithUrlConnection(Role role, String operation, Document request) {
-    return postWithUrlConnection(discovery.getServiceIndex(role), operation, request);
+    String body = request.toString();
+    return Http.postWithUrlConnection(
+            buildUri(discovery.getServiceIndex(role), operation, body.hashCode()), body)
+        .body();
   }
 
-  /** As {@link #callPeer}, for high request rates. */
+  /**
+   * As {@link #callPeer}, for high request rates. The request's id selects the instance, so an
+   * instance connects to about one instance of each peer.
+   */
   public Document callPeerWithUrlConnection(String operation, Document request) {
-    return postWithUrlConnection(getPeerServiceIndex(request), operation, request);
+    URI uri = buildUri(getPeerServiceIndex(request), operation, Long.hashCode(request.getId()));
+    return Http.postWithUrlConnection(uri, request.toString()).body();
   }
 
   public String getPeerName(Document request) {
@@ -75,17 +82,13 @@ public final class ServiceClient {
         discovery.getServiceCount());
   }
 
-  private Document postWithUrlConnection(int serviceIndex, String operation, Document request) {
-    String body = request.toString();
-    return Http.postWithUrlConnection(buildUri(serviceIndex, operation, body), body).body();
-  }
-
   private HttpRequest.Builder buildRequest(int serviceIndex, String operation, Document request) {
-    return Http.buildPost(buildUri(serviceIndex, operation, request.toString()), request);
+    return Http.buildPost(
+        buildUri(serviceIndex, operation, request.toString().hashCode()), request);
   }
 
-  private URI buildUri(int serviceIndex, String operation, String body) {
-    Address instance = discovery.selectInstance(serviceIndex, body.hashCode());
+  private URI buildUri(int serviceIndex, String operation, int requestHash) {
+    Address instance = discovery.selectInstance(serviceIndex, requestHash);
     return instance.toUri(formatPath(discovery.getServiceName(serviceIndex), namespace, operation));
   }
 

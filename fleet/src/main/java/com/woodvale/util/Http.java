@@ -29,6 +29,12 @@ public final class Http {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
 
+  static {
+    // By default, HttpURLConnection keeps five idle connections per server, for 5 s.
+    System.setProperty("http.maxConnections", "64");
+    System.setProperty("http.keepAlive.time.server", "600");
+  }
+
   /** A status code and a JSON body. */
   public record Response(int status, Document body) {}
 
