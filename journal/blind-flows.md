@@ -57,8 +57,10 @@ before `INCRBYFLOAT` is computed with rounding and so looked like an unrecorded 
 ## Round 4
 
 A second model wrote this round. First score: 20 of 22 bugs (91%), no false report on 22 correct flows, 1.0 reports per bug. Both
-misses were `inconclusive`, and neither is fixed:
+misses were `inconclusive`:
 
 - A list's length is used as a registration number. The stale value is only copied into a record, which correct code does too.
 - Neither of two approvals issues the permit. The fix from round 2 did not apply, because ids that are words give each entity its own
-  sites until the agent has seen enough of them, so no example of the issuing path was attached to the witness.
+  sites until the agent has seen enough of them, so no example of the issuing path was attached to the witness. Fixed: a site
+  now carries a hash of its frames alone, and one without an example borrows from the same code under other endpoints. Examples are
+  still per shard, so a path that ran only once helps only the keys of its collector.

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param index the position of {@code access} in the {@link AccessLog}
  * @param first the earliest of the accesses
  * @param basis the latest read before {@code access}, preferring a read of the same field
- * @param sequenceId hash of the set of the accesses' sites and types
+ * @param pathId hash of the set of the accesses' code ids and types, and of whether the key was
+ *     absent
  * @param variantId equal for accesses that are interchangeable in a class, of which pruning keeps
  *     the latest
  * @param laterWrites the writes after {@code access}
@@ -28,7 +29,7 @@ record Participant(
     AccessRecord access,
     AccessRecord first,
     @Nullable AccessRecord basis,
-    long sequenceId,
+    long pathId,
     long variantId,
     List<AccessRecord> laterWrites,
     List<Long> concurrentIndexes) {
@@ -44,7 +45,7 @@ record Participant(
           access,
           access,
           null,
-          hashStep(access),
+          hashPath(access, hashCodeStep(access)),
           hashVariant(access, hashStep(access)),
           List.of(),
           List.of());
@@ -56,8 +57,12 @@ record Participant(
   }
 
   /** Code that finds its key absent may make other calls, even with the same accesses. */
-  long getPathId() {
-    return first.before().kind() == ValueSummary.Kind.ABSENT ? ~sequenceId : sequenceId;
+  private static long hashPath(AccessRecord first, long codeStepSum) {
+    return first.before().kind() == ValueSummary.Kind.ABSENT ? ~codeStepSum : codeStepSum;
+  }
+
+  private static long hashCodeStep(AccessRecord access) {
+    return Hashing.combineHashes(access.site().codeId(), access.type().name().hashCode());
   }
 
   Position getPosition() {
@@ -102,12 +107,14 @@ record Participant(
     private AccessRecord first;
     private @Nullable AccessRecord basis;
     private long[] stepHashes;
+    private long codeStepSum;
 
     Builder(long index, AccessRecord access) {
       this.index = index;
       this.access = access;
       this.first = access;
       this.stepHashes = new long[] {hashStep(access)};
+      this.codeStepSum = hashCodeStep(access);
     }
 
     void addNeighbors(AccessLog log, AccessLog.Link direction) {
@@ -128,7 +135,7 @@ record Participant(
           access,
           first,
           basis,
-          sequenceId,
+          hashPath(first, codeStepSum),
           hashVariant(access, sequenceId),
           laterWrites,
           concurrentIndexes);
@@ -170,6 +177,7 @@ record Participant(
       }
       stepHashes = Arrays.copyOf(stepHashes, stepHashes.length + 1);
       stepHashes[stepHashes.length - 1] = stepHash;
+      codeStepSum += hashCodeStep(step);
     }
   }
 }

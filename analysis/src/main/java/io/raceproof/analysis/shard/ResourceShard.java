@@ -183,7 +183,10 @@ public final class ResourceShard {
     if (participant.basis() == null) {
       profiles
           .getProfile(participant.first())
-          .recordPath(participant.getPathId(), participant.getPosition());
+          .recordPath(
+              participant.pathId(),
+              participant.getPosition().traceId(),
+              participant.getPosition().endMicros());
     }
     boundaries.observeAccess(participant);
     finder.findConflicts(participant);

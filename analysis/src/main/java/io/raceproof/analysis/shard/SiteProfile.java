@@ -1,7 +1,6 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessSite;
-import io.raceproof.protocol.event.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,24 +14,26 @@ final class SiteProfile {
   static final int MAX_PATTERN_COUNT = 8;
 
   private static final int MAX_SHARED_SITE_COUNT = 32;
-  private static final int MAX_PATH_COUNT = 4;
-  private static final int PATH_WORD_COUNT = 3;
-  private static final int TRACE_ID = 1;
-  private static final int END_MICROS = 2;
+
+  /** A site refreshes the examples of its code about once per second. */
+  private static final int REFRESH_SHIFT = 20;
 
   private final List<AccessSite> sharedSites = new ArrayList<>();
   private final long[] patternIds = new long[MAX_PATTERN_COUNT];
 
-  /**
-   * For each site sequence that has followed this site: its id, its latest trace and that trace's
-   * time.
-   */
-  private final long[] paths = new long[MAX_PATH_COUNT * PATH_WORD_COUNT];
+  private final PathExamples sitePaths = new PathExamples();
+
+  /** Shared by the sites with the same code. Where ids are words, each entity has its own site. */
+  private final PathExamples codePaths;
 
   private final ValueRange checkedRange = new ValueRange();
   private final Transitions transitions = new Transitions();
   private int patternCount;
   private boolean unboundedPatterns;
+
+  SiteProfile(PathExamples codePaths) {
+    this.codePaths = codePaths;
+  }
 
   /** Returns an equal instance that log entries can share. */
   AccessSite internSite(AccessSite site) {
@@ -67,41 +68,16 @@ final class SiteProfile {
     return transitions;
   }
 
-  void recordPath(long pathId, Position position) {
-    int offset = findPathOffset(pathId);
-    paths[offset] = pathId;
-    paths[offset + TRACE_ID] = position.traceId();
-    paths[offset + END_MICROS] = position.endMicros();
+  void recordPath(long pathId, long traceId, long endMicros) {
+    long previousMicros = sitePaths.recordPath(pathId, traceId, endMicros);
+    if (previousMicros >> REFRESH_SHIFT != endMicros >> REFRESH_SHIFT) {
+      codePaths.recordPath(pathId, traceId, endMicros);
+    }
   }
 
-  /**
-   * Returns a trace since {@code fromMicros} for each sequence that neither side of {@code
-   * conflict} took.
-   */
+  /** Returns examples of other paths from this site or, if it has none, from the same code. */
   List<Long> listOtherPathTraceIds(Conflict conflict, long fromMicros) {
-    List<Long> traceIds = new ArrayList<>();
-    for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
-      if (paths[offset + TRACE_ID] != 0
-          && paths[offset + END_MICROS] >= fromMicros
-          && paths[offset] != conflict.earlier().getPathId()
-          && paths[offset] != conflict.later().getPathId()) {
-        traceIds.add(paths[offset + TRACE_ID]);
-      }
-    }
-    return traceIds;
-  }
-
-  /** Returns the offset of {@code pathId}, or else of the oldest path. */
-  private int findPathOffset(long pathId) {
-    int oldestOffset = 0;
-    for (int offset = 0; offset < paths.length; offset += PATH_WORD_COUNT) {
-      if (paths[offset] == pathId) {
-        return offset;
-      }
-      if (paths[offset + END_MICROS] < paths[oldestOffset + END_MICROS]) {
-        oldestOffset = offset;
-      }
-    }
-    return oldestOffset;
+    List<Long> traceIds = sitePaths.listOtherPathTraceIds(conflict, fromMicros);
+    return traceIds.isEmpty() ? codePaths.listOtherPathTraceIds(conflict, fromMicros) : traceIds;
   }
 }

@@ -9,7 +9,6 @@ import io.raceproof.protocol.witness.Signature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,33 +28,25 @@ final class SiteProfiles {
   private final long[] cachedSiteIds = new long[CACHE_SIZE];
   private final @Nullable SiteProfile[] cachedProfiles = new SiteProfile[CACHE_SIZE];
   private final Map<Long, PatternUsage> usages = new HashMap<>();
-  // Two generations: the sites of old builds expire when the current one fills.
-  private Map<Long, SiteProfile> profiles = new HashMap<>();
-  private Map<Long, SiteProfile> previousProfiles = new HashMap<>();
+  private final GenerationalMap<SiteProfile> profiles = new GenerationalMap<>(MAX_SITE_COUNT);
+  private final GenerationalMap<PathExamples> pathsByCode = new GenerationalMap<>(MAX_SITE_COUNT);
 
   SiteProfile getProfile(AccessRecord access) {
     long siteId = access.site().siteId();
     int slot = (int) siteId & (CACHE_SIZE - 1);
     SiteProfile profile = cachedProfiles[slot];
     if (profile == null || cachedSiteIds[slot] != siteId) {
-      profile = loadProfile(siteId);
+      profile = loadProfile(access.site());
       cachedProfiles[slot] = profile;
       cachedSiteIds[slot] = siteId;
     }
     return profile;
   }
 
-  private SiteProfile loadProfile(long siteId) {
-    SiteProfile profile = profiles.get(siteId);
-    if (profile == null) {
-      profile = Objects.requireNonNullElseGet(previousProfiles.remove(siteId), SiteProfile::new);
-      if (profiles.size() == MAX_SITE_COUNT) {
-        previousProfiles = profiles;
-        profiles = new HashMap<>();
-      }
-      profiles.put(siteId, profile);
-    }
-    return profile;
+  private SiteProfile loadProfile(AccessSite site) {
+    return profiles.getOrCreate(
+        site.siteId(),
+        () -> new SiteProfile(pathsByCode.getOrCreate(site.codeId(), PathExamples::new)));
   }
 
   /** Records the usage of the access's pattern, and returns a shared instance of its site. */

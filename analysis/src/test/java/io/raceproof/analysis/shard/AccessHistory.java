@@ -63,6 +63,7 @@ final class AccessHistory {
   final class Request {
     final long traceId;
     long patternId = 7;
+    long endpointId;
     int fieldHash;
     int lockDigest;
     boolean detached;
@@ -112,7 +113,13 @@ final class AccessHistory {
           new AccessRecord(
               keyHash,
               fieldHash,
-              new AccessSite(siteId, patternId, lockDigest, detached, false),
+              new AccessSite(
+                  siteId + (endpointId << 32),
+                  (int) siteId,
+                  patternId,
+                  lockDigest,
+                  detached,
+                  false),
               type,
               new Position(
                   traceId,

@@ -151,6 +151,27 @@ class ResourceShardTest {
   }
 
   @Test
+  void pathExampleComesFromTheSameCodeUnderAnotherEndpoint() {
+    Request example = history.startRequest(KEY + 1, 0);
+    example.endpointId = 1;
+    example.addRead(1, 1);
+    example.addWrite(2, 2);
+    Request samePath = history.startRequest(KEY + 2, 10);
+    samePath.endpointId = 2;
+    for (Request request :
+        List.of(samePath, history.startRequest(KEY, 10), history.startRequest(KEY, 10))) {
+      request.addAccess(
+          AccessHistory.READ_SITE, AccessType.READ, 11, ValueSummary.ABSENT, ValueSummary.ABSENT);
+      request.addWrite(20 + request.traceId, 1);
+    }
+
+    assertThat(history.runShard())
+        .singleElement()
+        .satisfies(
+            witness -> assertThat(witness.relatedTraceIds()).containsExactly(example.traceId));
+  }
+
+  @Test
   void limitIsLearnedAcrossKeys() {
     for (int key = 1; key <= 20; key++) {
       addSharedCheck(key, key * 100L, 498, 1);

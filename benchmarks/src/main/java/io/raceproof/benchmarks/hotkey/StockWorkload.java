@@ -138,7 +138,13 @@ final class StockWorkload {
     return new AccessRecord(
         Hashing.mixBits(request.key),
         0,
-        new AccessSite(request.readSiteId + stepIndex, 1, 0, false, false),
+        new AccessSite(
+            request.readSiteId + stepIndex,
+            (int) request.readSiteId + stepIndex,
+            1,
+            0,
+            false,
+            false),
         step.type,
         new Position(
             request.traceId,

@@ -1,6 +1,5 @@
 package io.raceproof.collector.log;
 
-import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.codec.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -23,10 +22,8 @@ import org.jspecify.annotations.Nullable;
 record LogRecord(long receivedMicros, Bytes batch) {
   static final int HEADER_BYTES = 20;
 
-  /**
-   * Changes with the batch format too, so that recovery skips the batches that it cannot decode.
-   */
-  static final int FORMAT_VERSION = Batch.FORMAT_VERSION;
+  /** Changes when support for a batch format ends, so that recovery skips those batches. */
+  static final int FORMAT_VERSION = 2;
 
   private static final int MARKER = ('R' << 24) | ('P' << 16) | ('L' << 8) | FORMAT_VERSION;
   private static final int CHECKSUM_OFFSET = 4;

@@ -52,7 +52,7 @@ public record AccessRecord(
     return readTail(
         reader,
         reader.readLong(),
-        AccessSite.readFrom(reader),
+        AccessSite.readFrom(reader, Batch.FORMAT_VERSION),
         reader.readLong(),
         reader.readLong());
   }

@@ -29,7 +29,8 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class Batch {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
+  private static final int MIN_FORMAT_VERSION = 2;
 
   /** The limit on a batch, and on its decompressed payload. */
   public static final int MAX_BYTES = 8 << 20;
@@ -45,15 +46,20 @@ public final class Batch {
     this.bytes = bytes;
     ByteReader reader = new ByteReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new FormatException(
-          "batch format version " + version + " is not supported; expected " + FORMAT_VERSION);
+          "batch format version "
+              + version
+              + " is not supported; expected "
+              + MIN_FORMAT_VERSION
+              + " to "
+              + FORMAT_VERSION);
     }
     if (reader.readInt() != computeChecksum(bytes.unwrap())) {
       throw new FormatException("batch of " + bytes.length() + " bytes fails its checksum");
     }
     header = BatchHeaderCodec.readHeader(reader);
-    sections = BatchSections.readFrom(reader, bytes.unwrap());
+    sections = BatchSections.readFrom(reader, bytes.unwrap(), version);
   }
 
   /** Verifies the checksum and reads the header and tables, or throws {@link FormatException}. */

@@ -28,13 +28,13 @@ public record BatchSections(
     int payloadLength,
     ByteBuffer payload) {
   /** Reads from {@code reader}, whose backing {@code array} the result shares. */
-  static BatchSections readFrom(ByteReader reader, byte[] array) {
+  static BatchSections readFrom(ByteReader reader, byte[] array, int formatVersion) {
     return new BatchSections(
         reader.readLong(),
         readIds(reader),
         readIds(reader),
         readIds(reader),
-        reader.readList(() -> AccessSite.readFrom(reader)),
+        reader.readList(() -> AccessSite.readFrom(reader, formatVersion)),
         readSlice(reader, array),
         reader.readVarInt(),
         readSlice(reader, array));

@@ -67,10 +67,24 @@ class BatchTest {
 
   /** A change of the format, of a stored enum or of a hash needs a new version, not a new file. */
   @Test
-  void storedBatchOfVersionTwoOpens() throws IOException {
-
-    try (InputStream input = BatchTest.class.getResourceAsStream("version-2.batch")) {
+  void storedBatchOfVersionThreeOpens() throws IOException {
+    try (InputStream input = BatchTest.class.getResourceAsStream("version-3.batch")) {
       assertSampleContent(Batch.decode(Bytes.wrap(input.readAllBytes())));
+    }
+  }
+
+  @Test
+  void storedBatchOfVersionTwoOpens() throws IOException {
+    try (InputStream input = BatchTest.class.getResourceAsStream("version-2.batch")) {
+      Batch batch = Batch.decode(Bytes.wrap(input.readAllBytes()));
+      List<AccessRecord> accesses = new ArrayList<>();
+      batch.readAccesses(accesses::add);
+      assertThat(batch.header()).isEqualTo(HEADER);
+      assertThat(batch.decodeEvents()).isEqualTo(EVENTS);
+      assertThat(accesses)
+          .allMatch(access -> access.site().codeId() == (int) access.site().siteId())
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("site.codeId")
+          .isEqualTo(listAccesses());
     }
   }
 
@@ -82,7 +96,7 @@ class BatchTest {
       corrupted[index] ^= 0x10;
       byte[] truncated = Arrays.copyOf(batch, index);
       assertThatThrownBy(() -> Batch.decode(Bytes.wrap(corrupted)))
-          .hasMessageContaining(index == 0 ? "version 18" : "checksum");
+          .hasMessageContaining(index == 0 ? "version 19" : "checksum");
       assertThatThrownBy(() -> Batch.decode(Bytes.wrap(truncated)))
           .isInstanceOf(FormatException.class);
     }
