@@ -179,6 +179,10 @@
                   <shadedPattern>io.raceproof.agent.hook.jdbc.JdbcValues</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>io.raceproof.protocol.sql.ConstraintReader</pattern>
+                  <shadedPattern>io.raceproof.agent.hook.jdbc.ConstraintReader</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>org.objectweb.asm</pattern>
                   <shadedPattern>io.raceproof.shaded.asm</shadedPattern>
                 </relocation>

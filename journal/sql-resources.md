@@ -63,6 +63,22 @@ and it was written with knowledge of the detector.
 | A cold process's first run ended early | 1 | Not specific to SQL; an unanswered request now makes a run inconclusive |
 | A compare-and-set whose result is ignored | 1 | Left `inconclusive`: a best-effort update looks the same |
 
-Using table and column names goes against judging by behaviour alone. But a duplicate audit row and a duplicate payment
-row behave identically, and the names only ever choose between a report and `inconclusive` for an outcome that no serial
-order has.
+The compare-and-set was later covered by the rule for ignored conflicts, which was written for Redis. It stayed on the
+list of misses until a test on both engines showed that it is found.
+
+## Business records without names
+
+The first rule called a table a log if its name had one of 13 words, and a column an amount if it had one of 5. A table
+`order_remarks` with a reader was a false report, and a column `total` a miss.
+
+| Evidence considered | Verdict |
+|---|---|
+| Any reader in the fleet | Not enough: an order's history has a page too |
+| A reader that mutates | Right in principle, but a payment that is only listed has none, and the collectors do not track it |
+| Any copied number | Not enough: an audit row copies the operator's id |
+| Later updates by requests | Kept. Updates by a background task are not evidence, because an outbox has them |
+| The row narrates its request | Kept in place of the name. A log entry must say what happened, with a word from the code or the new status |
+
+`(order, 10.50, 'captured')` and `(order, 10.50, 'paid')` remain the same row by behaviour. Without a reader, a returned key
+or an update, both are now `inconclusive`, where the names reported the first. One use of names is left, and can only
+withhold a report: a number in a column that the resource model takes for an identifier is no quantity.

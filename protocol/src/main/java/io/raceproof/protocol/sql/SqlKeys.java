@@ -74,6 +74,10 @@ public final class SqlKeys {
     return key.toString();
   }
 
+  public static String getTable(String key) {
+    return key.split(":", 2)[0];
+  }
+
   /**
    * Returns the values to which {@code scan} restricts columns: one map, or one for each element of
    * an IN list.

@@ -27,6 +27,12 @@ public record SqlResult(
   /** The SQLSTATE that stands for a duplicate key on every engine. */
   public static final String UNIQUE_VIOLATION = "23505";
 
+  /** The SQLSTATE that stands for a violated foreign key on every engine. */
+  public static final String FOREIGN_KEY_VIOLATION = "23503";
+
+  /** The SQLSTATE that stands for a violated check on every engine. */
+  public static final String CHECK_VIOLATION = "23514";
+
   /** The SQLSTATE of a write whose transaction did not commit. */
   public static final String TRANSACTION_ROLLBACK = "40000";
 

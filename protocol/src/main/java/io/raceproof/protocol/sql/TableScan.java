@@ -22,6 +22,10 @@ public record TableScan(
     Set<String> valueColumns) {
   public static final String ALL_COLUMNS = "*";
 
+  public String resolveSchema(String defaultSchema) {
+    return schema.isEmpty() ? defaultSchema : schema;
+  }
+
   public boolean readsColumn(String column) {
     return filterColumns.contains(column) || returnsColumn(column);
   }

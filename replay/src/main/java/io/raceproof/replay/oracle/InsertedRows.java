@@ -1,56 +1,76 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.sql.SqlKeys;
+import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.witness.PatternUsage;
+import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoredValue;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tells a new SQL row that is a business record, such as a payment, from a log entry. Both are only
  * ever appended.
  */
 final class InsertedRows {
-  private static final Pattern LOG_TABLE =
-      Pattern.compile(
-          "audit|(?<![a-z])logs?(?![a-z])|histor|event|outbox|inbox|attempt|activit|metric|trace|timeline|webhook|notification");
-  private static final Pattern AMOUNT_COLUMN = Pattern.compile("amount|cents|quantity|qty|points");
+  private static final Pattern WORD = Pattern.compile("\\p{L}{2,}");
+  private static final Pattern NONZERO_NUMBER = Pattern.compile("(?=.*[1-9])-?\\d+(\\.\\d+)?");
 
   private InsertedRows() {}
 
   static boolean isInsert(StepAccess write) {
-    return write.getType() == AccessType.APPEND
+    return (write.getType() == AccessType.APPEND
+            || (write.getType() == AccessType.CLAIM && write.getResource().field().isEmpty()))
         && write.getEvent().operation().protocol() == Protocol.SQL;
   }
 
   /**
-   * Whether {@code insert}'s actor searched for such a row before, or the row is no log entry and
-   * holds an amount, is handed to the client or is read somewhere.
+   * Whether the row of {@code insert} is a business record. It is if its actor searched for such a
+   * row first, its id goes to the client, or requests later update such rows. A row that narrates
+   * its request must also hold a decimal amount and have a reader; for any other row, a quantity or
+   * a reader suffices.
    *
-   * @param isReadInFleet whether any task of the fleet reads keys with the pattern of the given one
+   * @param hasUsage tests how the fleet uses the pattern of a key
    */
   static boolean isBusinessRecord(
-      MaskedRun run, StepAccess insert, Predicate<String> isReadInFleet) {
+      MaskedRun run,
+      StepAccess insert,
+      Inputs inputs,
+      BiPredicate<Resource, Predicate<PatternUsage>> hasUsage) {
     String table = getTable(insert.getResource());
-    if (isGuarded(run, insert, table)) {
+    List<StoredValue.Element> cells = streamCells(run, insert.getResource()).toList();
+    Predicate<Predicate<PatternUsage>> isTableUsed =
+        usage ->
+            cells.stream()
+                .map(
+                    cell ->
+                        SqlKeys.formatKey(
+                            table, Map.of(cell.name().toUtf8(), SqlValue.ofNumber(0))))
+                .anyMatch(key -> hasUsage.test(new Resource("", key, ""), usage));
+    // A background task that reads and updates rows consumes a queue, such as an outbox.
+    if (isGuarded(run, insert, table)
+        || cells.stream()
+            .anyMatch(cell -> isReturnedId(run, insert.getActor(), cell.value().toUtf8()))
+        || (isTableUsed.test(PatternUsage::rewritten)
+            && !isTableUsed.test(PatternUsage::consumed))) {
       return true;
     }
-    List<StoredValue.Element> cells =
-        run.finalState()
-            .findValue(insert.getResource())
-            .map(StoredValue::elements)
-            .orElse(List.of());
-    return !LOG_TABLE.matcher(table).find()
-        && (cells.stream()
-                .map(cell -> cell.name().toUtf8())
-                .anyMatch(
-                    column ->
-                        AMOUNT_COLUMN.matcher(column).find()
-                            || isReadInFleet.test(table + ":" + column + "=0"))
-            || cells.stream()
-                .anyMatch(cell -> isReturnedId(run, insert.getActor(), cell.value().toUtf8())));
+    List<String> quantities = listQuantities(run, cells);
+    boolean read = isTableUsed.test(PatternUsage::read);
+    return narratesRequest(run, insert, inputs)
+        ? read && quantities.stream().anyMatch(quantity -> quantity.contains("."))
+        : read || !quantities.isEmpty();
   }
 
   /**
@@ -69,8 +89,80 @@ final class InsertedRows {
                         && getTable(read.getResource()).equals(getTable(cell.resource())));
   }
 
-  static String getTable(Resource row) {
-    return row.key().split(":", 2)[0];
+  private static String getTable(Resource row) {
+    return SqlKeys.getTable(row.key());
+  }
+
+  /**
+   * Whether the row holds a word from the program's own text, or a value that its actor set in
+   * another row.
+   */
+  private static boolean narratesRequest(MaskedRun run, StepAccess insert, Inputs inputs) {
+    Set<String> receivedWords =
+        run.steps().stream()
+            .filter(step -> step.actorIndex() == insert.getActor())
+            .map(RunStep::event)
+            .filter(
+                event ->
+                    event.kind() == EventKind.CALL
+                        || event.accesses().stream()
+                            .anyMatch(access -> access.type() == AccessType.READ))
+            .map(event -> event.operation().response().toUtf8())
+            .flatMap(InsertedRows::streamWords)
+            .collect(Collectors.toSet());
+    Set<String> assignedValues =
+        run.streamWrites(insert.getActor())
+            .flatMap(
+                write ->
+                    streamCells(run, write.getResource())
+                        .filter(cell -> cell.name().toUtf8().equals(write.getResource().field())))
+            .map(cell -> cell.value().toUtf8())
+            .filter(value -> !isMasked(run, value))
+            .collect(Collectors.toSet());
+    // A column's default is not in the statement.
+    String statement = insert.getEvent().operation().request().toUtf8();
+    return streamCells(run, insert.getResource())
+        .map(cell -> cell.value().toUtf8())
+        .anyMatch(
+            value ->
+                (assignedValues.contains(value) && !isKeyValue(run, value))
+                    || streamWords(value)
+                        .anyMatch(
+                            word ->
+                                statement.contains(word)
+                                    && !receivedWords.contains(word)
+                                    && !inputs.isRequestToken(word)
+                                    && run.mask().maskText(value).contains(word)));
+  }
+
+  /** Returns the numbers that are no time and refer to no row. */
+  private static List<String> listQuantities(MaskedRun run, List<StoredValue.Element> cells) {
+    return cells.stream()
+        .filter(cell -> !SqlKeys.isIdentifier(cell.name().toUtf8()))
+        .map(cell -> cell.value().toUtf8())
+        .filter(
+            value ->
+                NONZERO_NUMBER.matcher(value).matches()
+                    && !isMasked(run, value)
+                    && !isKeyValue(run, value))
+        .toList();
+  }
+
+  private static Stream<String> streamWords(String text) {
+    return WORD.matcher(text).results().map(MatchResult::group);
+  }
+
+  private static boolean isKeyValue(MaskedRun run, String value) {
+    return run.streamAccesses()
+        .anyMatch(access -> Text.splitTokens(access.getResource().key()).anyMatch(value::equals));
+  }
+
+  private static boolean isMasked(MaskedRun run, String value) {
+    return ValueMask.containsPlaceholder(run.mask().maskText(value));
+  }
+
+  private static Stream<StoredValue.Element> streamCells(MaskedRun run, Resource row) {
+    return run.finalState().findValue(row).stream().flatMap(value -> value.elements().stream());
   }
 
   private static boolean isGuarded(MaskedRun run, StepAccess insert, String table) {

@@ -247,10 +247,7 @@ final class KeyRoles {
 
   private boolean isBusinessRow(RunAccess write) {
     return InsertedRows.isInsert(write.access)
-        && InsertedRows.isBusinessRecord(
-            write.run,
-            write.access,
-            key -> hasUsage(new Resource("", key, ""), PatternUsage::read));
+        && InsertedRows.isBusinessRecord(write.run, write.access, inputs, this::hasUsage);
   }
 
   private Stream<RunAccess> streamAccesses(Resource key) {

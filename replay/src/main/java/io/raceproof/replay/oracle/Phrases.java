@@ -1,5 +1,6 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.protocol.sql.SqlKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ final class Phrases {
   static String describeCell(Cell cell) {
     if (cell.counted() && cell.resource().key().endsWith("=<id>")) {
       return "a new "
-          + InsertedRows.getTable(cell.resource())
+          + SqlKeys.getTable(cell.resource().key())
           + " row with "
           + cell.resource().field()
           + " "

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.sql.SqlKeys;
 import io.raceproof.replay.run.Experiment;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ public record ReplayPlan(
    */
   public boolean isContested(String key) {
     return isSql()
-        ? key.split(":", 2)[0].equals(contested.key().split(":", 2)[0])
+        ? SqlKeys.getTable(key).equals(SqlKeys.getTable(contested.key()))
         : KeyPattern.inferPattern(key).equals(KeyPattern.inferPattern(contested.key()));
   }
 

@@ -4,53 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.faulttest.cluster.Commands;
-import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.protocol.finding.BundleFile;
-import io.raceproof.protocol.io.JdkTools;
-import io.raceproof.protocol.json.Json;
+import io.raceproof.system.ServiceFixture;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A service with bugs and correct twins on a real broker, from the agent to the verdicts. The
  * system property {@code test.client.jar} selects another version of the client library.
  */
-abstract class BrokerContract {
-  private static final Duration TIMEOUT =
-      Duration.ofSeconds(Long.getLong("test.timeout.seconds", 600));
-  static final List<String> JAVA =
-      List.of(JdkTools.getPath("java"), "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
-  static final String CLASS_PATH = System.getProperty("java.class.path");
-
-  private final int basePort =
-      Integer.getInteger("test.base.port", 20_000 + 110 * ThreadLocalRandom.current().nextInt(100));
-  final int brokerPort = basePort + 100;
-  private final int redisPort = basePort + 104;
-  private final int servicePort = basePort + 103;
-  private final List<Process> processes = new ArrayList<>();
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path directory;
-
+abstract class BrokerContract extends ServiceFixture {
+  final int brokerPort = servicePort + 2;
+  private final int redisPort = servicePort + 1;
   private final Class<?> service;
   private final List<String> bugs;
   private final List<String> twins;
@@ -65,7 +41,7 @@ abstract class BrokerContract {
   void confirmsEveryBugAndNoTwin() throws Exception {
     startBroker();
     startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
-    startService();
+    startService(writeConfiguration("cluster", Map.of()));
     sendTraffic();
 
     await()
@@ -73,9 +49,7 @@ abstract class BrokerContract {
         .pollInterval(Duration.ofSeconds(2))
         .untilAsserted(
             () -> {
-              JsonNode findings =
-                  runRaceproof(
-                      "findings", "--state=all", "--json", "--api=http://127.0.0.1:" + basePort);
+              JsonNode findings = listFindings();
               assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
               assertThat(listScenarios(findings, "confirmed"))
                   .as("%s", findings)
@@ -87,7 +61,7 @@ abstract class BrokerContract {
   }
 
   private void checkBundle(String keyPrefix) throws IOException {
-    String api = "--api=http://127.0.0.1:" + basePort;
+    String api = getApiOption();
     String id =
         runRaceproof("findings", "--json", api)
             .valueStream()
@@ -113,69 +87,26 @@ abstract class BrokerContract {
         .isEqualTo(1);
     assertThat(
             getExitStatus(
-                "replay", bundle, "--config", writeConfiguration("fixed", Map.of("FIXED", "1"))))
+                "replay",
+                bundle,
+                "--config",
+                writeConfiguration("fixed", Map.of("env", Map.of("FIXED", "1")))))
         .isZero();
-  }
-
-  private int getExitStatus(Object... arguments) throws IOException {
-    return Commands.awaitExit(
-        startProcess("raceproof", Release.getCurrent().getScript(), List.of(arguments)));
-  }
-
-  @AfterEach
-  void stopProcesses() throws IOException {
-    processes.stream().flatMap(Process::descendants).forEach(ProcessHandle::destroyForcibly);
-    processes.forEach(Commands::killProcess);
-    getExitStatus("cluster", "stop", "--data-dir", directory.resolve("cluster"));
   }
 
   /** Starts a broker on {@link #brokerPort}. It may also use the next two ports. */
   abstract void startBroker() throws IOException;
 
-  private List<Object> listArguments() {
+  @Override
+  protected void waitForDependencies() {
+    waitForPort(brokerPort);
+  }
+
+  @Override
+  protected List<Object> listArguments() {
     String classPath =
         System.getProperty("test.client.jar", CLASS_PATH) + File.pathSeparator + CLASS_PATH;
     return List.of("-cp", classPath, service.getName(), brokerPort, redisPort, servicePort);
-  }
-
-  private Path writeConfiguration(String name, Map<String, String> environment) throws IOException {
-    Path file = directory.resolve(name + ".json");
-    Map<String, Object> entry =
-        Map.of(
-            "command",
-            Commands.buildProcess(JAVA, listArguments()).command(),
-            "port",
-            servicePort,
-            "env",
-            environment);
-    Json.MAPPER.writeValue(file.toFile(), Map.of("services", Map.of("scenarios", entry)));
-    return file;
-  }
-
-  private void startService() throws IOException {
-    Path configuration = writeConfiguration("cluster", Map.of());
-    JsonNode cluster =
-        runRaceproof(
-            "cluster",
-            "start",
-            "--json",
-            "--config",
-            configuration,
-            "--data-dir",
-            directory.resolve("cluster"),
-            "--base-port",
-            basePort,
-            "--sandbox-slots=2");
-    waitForPort(brokerPort);
-    startProcess(
-        "service",
-        JAVA,
-        "-javaagent:"
-            + Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar"),
-        "-Draceproof.service=scenarios",
-        "-Draceproof.collectors=" + cluster.required("collectors").get(0).asText(),
-        listArguments());
-    waitForPort(servicePort);
   }
 
   private void sendTraffic() throws IOException, InterruptedException {
@@ -200,28 +131,5 @@ abstract class BrokerContract {
         .map(finding -> finding.required("resources").path(0).asText().split(":", 2)[0])
         .distinct()
         .toList();
-  }
-
-  static void waitForPort(int port) {
-    await()
-        .atMost(TIMEOUT)
-        .ignoreExceptions()
-        .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
-  }
-
-  private JsonNode runRaceproof(Object... arguments) throws IOException {
-    Process process =
-        Commands.buildProcess(Release.getCurrent().getScript(), List.of(arguments))
-            .redirectErrorStream(false)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    return Json.MAPPER.readTree(process.getInputStream());
-  }
-
-  Process startProcess(String name, Object... words) throws IOException {
-    Process process =
-        Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log"));
-    processes.add(process);
-    return process;
   }
 }

@@ -117,7 +117,7 @@ abstract class SeedingContract extends RecordingContract {
             "APPEND orders:customer_id=5");
   }
 
-  private Seed deriveSeed(List<Event> recorded) throws IOException {
+  Seed deriveSeed(List<Event> recorded) throws IOException {
     Seed seed =
         sandboxStores.deriveSeed(
             List.of(new Trace(recorded.get(0).position().traceId(), recorded)), event -> true);

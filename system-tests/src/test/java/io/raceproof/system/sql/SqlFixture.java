@@ -66,27 +66,11 @@ abstract class SqlFixture {
     Files.writeString(directory.resolve("V2__tables.sql"), "\uFEFF" + SCHEMA.replace("\n", "\r\n"));
     Files.writeString(
         directory.resolve("V10__rates.sql"), "INSERT INTO rates VALUES ('DE', 19), ('FR', 20);");
-    var service =
-        new ServiceEntry(
-            List.of(),
-            Map.of(),
-            directory.toString(),
-            null,
-            null,
-            Duration.ZERO,
-            Map.of(),
-            Map.of("sh*", "."));
-    var environment = new StoreEnvironment(directory, Map.of("shop", service));
-    identity =
-        new SqlIdentity(
-            product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
-            "127.0.0.1",
-            1,
-            "shop");
-    productionStores = new StoreSet(environment);
-    sandboxStores = new StoreSet(environment);
-    production = openConnection(productionStores);
-    sandbox = openConnection(sandboxStores);
+    identity = createIdentity(product);
+    productionStores = createStores(directory);
+    sandboxStores = createStores(directory);
+    production = JdbcRecorder.openConnection(startDatabase(productionStores, product));
+    sandbox = JdbcRecorder.openConnection(startDatabase(sandboxStores, product));
   }
 
   @BeforeEach
@@ -141,25 +125,48 @@ abstract class SqlFixture {
     }
   }
 
-  private Connection openConnection(StoreSet stores) throws IOException, SQLException {
+  /** The scripts in {@code directory} are the schema. */
+  static StoreSet createStores(Path directory) {
+    var service =
+        new ServiceEntry(
+            List.of(),
+            Map.of(),
+            directory.toString(),
+            null,
+            null,
+            Duration.ZERO,
+            Map.of(),
+            Map.of("sh*", "."));
+    return new StoreSet(new StoreEnvironment(directory, Map.of("shop", service)));
+  }
+
+  private static SqlIdentity createIdentity(String product) {
+    return new SqlIdentity(
+        product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
+        "127.0.0.1",
+        1,
+        "shop");
+  }
+
+  /** Returns the JDBC URL. */
+  static String startDatabase(StoreSet stores, String product) throws IOException {
     var session = new SqlSession(new SqlSession.Server("", product, "", List.of(), 0), 0, false);
     int port =
         stores
             .prepareStore(
                 new Operation(
                     Protocol.SQL,
-                    identity.toString(),
+                    createIdentity(product).toString(),
                     Bytes.EMPTY,
                     Bytes.EMPTY,
                     Completion.PENDING,
                     session.toBytes()))
             .privatePort();
-    return JdbcRecorder.openConnection(
-        "jdbc:"
-            + product
-            + "://127.0.0.1:"
-            + port
-            + "/shop"
-            + (product.equals("mariadb") ? "?sslMode=disable" : ""));
+    return "jdbc:"
+        + product
+        + "://127.0.0.1:"
+        + port
+        + "/shop"
+        + (product.equals("mariadb") ? "?sslMode=disable" : "");
   }
 }

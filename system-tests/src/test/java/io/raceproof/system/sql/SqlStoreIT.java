@@ -7,21 +7,21 @@ import org.junit.jupiter.api.Nested;
  */
 class SqlStoreIT {
   @Nested
-  class Postgresql extends SeedingContract {
+  class Postgresql extends ConstraintContract {
     Postgresql() {
       super("postgresql");
     }
   }
 
   @Nested
-  class Mariadb extends SeedingContract {
+  class Mariadb extends ConstraintContract {
     Mariadb() {
       super("mariadb");
     }
   }
 
   @Nested
-  class Mysql extends SeedingContract {
+  class Mysql extends ConstraintContract {
     Mysql() {
       super("mysql");
     }

@@ -9,8 +9,11 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.sql.SqlSession;
 import java.net.UnknownHostException;
 import java.sql.Connection;
+import java.sql.Driver;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,18 +62,24 @@ final class DriverAdvice {
       method = CONNECT,
       optional = true)
   static @Nullable Connection wrapConnection(
-      @Advice.Argument(0) String text, @Advice.Return @Nullable Connection connection)
+      @Advice.This Driver driver,
+      @Advice.Argument(0) String text,
+      @Advice.Argument(1) @Nullable Properties properties,
+      @Advice.Return @Nullable Connection connection)
       throws SQLException, UnknownHostException {
-    if (connection == null) {
-      return null;
+    if (connection == null || ConstraintMonitor.isMonitorThread()) {
+      return connection;
     }
     JdbcUrl url = JdbcUrl.parseUrl(text);
     if (url == null) {
       SqlCommand.countUnwatched("connection with an unsupported URL form");
       return connection;
     }
+    Properties copy = properties == null ? new Properties() : (Properties) properties.clone();
+    Callable<Connection> connector =
+        AgentRuntime.getBackend().isReplay() ? null : () -> driver.connect(text, copy);
     return (Connection)
-        new ConnectionHandler(connection, new Session(connection, url)).createProxy();
+        new ConnectionHandler(connection, new Session(connection, url, connector)).createProxy();
   }
 
   @Advice.After(

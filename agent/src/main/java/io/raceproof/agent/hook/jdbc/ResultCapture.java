@@ -24,6 +24,10 @@ final class ResultCapture {
   private static final int MAX_CHARACTER_COUNT = 128 * 1024;
   private static final int MYSQL_DUPLICATE_KEY = 1062;
   private static final int MARIADB_RECORD_CHANGED = 1020;
+  private static final int MYSQL_ROW_IS_REFERENCED = 1451;
+  private static final int MYSQL_NO_REFERENCED_ROW = 1452;
+  private static final int MYSQL_CHECK_VIOLATED = 3819;
+  private static final int MARIADB_CHECK_VIOLATED = 4025;
   private final Statement source;
   private final List<Execution> expected;
 
@@ -40,6 +44,8 @@ final class ResultCapture {
     return SqlResult.ofError(
         switch (failure.getErrorCode()) {
           case MYSQL_DUPLICATE_KEY -> SqlResult.UNIQUE_VIOLATION;
+          case MYSQL_ROW_IS_REFERENCED, MYSQL_NO_REFERENCED_ROW -> SqlResult.FOREIGN_KEY_VIOLATION;
+          case MYSQL_CHECK_VIOLATED, MARIADB_CHECK_VIOLATED -> SqlResult.CHECK_VIOLATION;
           case MARIADB_RECORD_CHANGED -> SqlResult.TRANSACTION_ROLLBACK;
           default -> requireNonNullElse(failure.getSQLState(), "HY000");
         });

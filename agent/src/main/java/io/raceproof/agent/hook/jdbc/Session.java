@@ -1,17 +1,23 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.protocol.sql.SchemaConstraints;
 import io.raceproof.protocol.sql.SqlDialect;
 import io.raceproof.protocol.sql.SqlIdentity;
 import io.raceproof.protocol.sql.SqlRequest.Kind;
 import io.raceproof.protocol.sql.SqlSession;
 import io.raceproof.protocol.sql.SqlStatement;
 import io.raceproof.protocol.sql.SqlTemplate;
+import io.raceproof.protocol.sql.StatementModel;
+import io.raceproof.protocol.sql.TableScan;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   private static final Pattern ISOLATION_CLAUSE = Pattern.compile("(?i)isolation level (\\w+)");
+  private static final Pattern DEFINITION =
+      Pattern.compile("(?i)(^|; ?)(create|alter|drop|rename|do) (?!temp)");
+
   private final Connection connection;
+  private final @Nullable Callable<Connection> connector;
+  private boolean schemaChanged;
   private SqlIdentity identity;
   private SqlSession.Server server;
   private boolean snapshotByDefault;
@@ -30,7 +41,11 @@ final class Session {
   private boolean explicitlyBegun;
   private @Nullable Transaction transaction;
 
-  Session(Connection connection, JdbcUrl url) throws SQLException, UnknownHostException {
+  /**
+   * {@code connector} opens another connection like this one; null if constraints are not recorded.
+   */
+  Session(Connection connection, JdbcUrl url, @Nullable Callable<Connection> connector)
+      throws SQLException, UnknownHostException {
     Templates.preloadParser();
     this.connection = connection;
     identity = url.resolveIdentity();
@@ -38,6 +53,11 @@ final class Session {
     snapshotByDefault =
         server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
     snapshotReads = snapshotByDefault;
+    this.connector = connector;
+    if (connector != null) {
+      ConstraintMonitor.updateConnector(identity, connector);
+      var unused = ConstraintMonitor.getMonitor(identity, server.schema(), connector);
+    }
   }
 
   SqlTemplate getTemplate(String sql) {
@@ -95,6 +115,12 @@ final class Session {
         }
         yield call.invokeDriver();
       }
+      case UNPARSED -> {
+        schemaChanged |= DEFINITION.matcher(template).find();
+        Object result = executeAccesses(statements, source, call);
+        refreshConstraints();
+        yield result;
+      }
       default -> executeAccesses(statements, source, call);
     };
   }
@@ -111,7 +137,9 @@ final class Session {
     if (DriverInternals.isTransactionAborted(connection)) {
       ended.failWrites();
     }
-    return command.settleWrites(ended.getWrites(), call);
+    Object result = command.settleWrites(ended.getWrites(), call);
+    refreshConstraints();
+    return result;
   }
 
   @Nullable Object rollBackTo(Object savepoint, DriverCall call) throws Throwable {
@@ -122,11 +150,11 @@ final class Session {
   private @Nullable Object executeAccesses(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
     if (!explicitlyBegun && (connection.isClosed() || connection.getAutoCommit())) {
-      return createCommand(Kind.AUTOCOMMIT)
+      return createCommand(Kind.AUTOCOMMIT, selectConstraints(statements))
           .executeStatements(statements, source, call, execution -> {});
     }
     Transaction open = openTransaction();
-    return createCommand(Kind.EXECUTE)
+    return createCommand(Kind.EXECUTE, selectConstraints(statements))
         .executeStatements(
             statements,
             source,
@@ -147,10 +175,58 @@ final class Session {
     return transaction;
   }
 
+  /** Has the constraints read again, once this connection's change of the schema is committed. */
+  private void refreshConstraints() {
+    if (schemaChanged && transaction == null && connector != null) {
+      schemaChanged = false;
+      ConstraintMonitor.getMonitor(identity, server.schema(), connector).requestRefresh();
+    }
+  }
+
+  /**
+   * Returns the schema's digest, and the constraints of the tables that {@code statements} write;
+   * null for queries.
+   */
+  private @Nullable SchemaConstraints selectConstraints(List<SqlStatement> statements) {
+    if (connector == null) {
+      return null;
+    }
+    String digest = null;
+    Map<String, List<String>> byTable = new HashMap<>();
+    for (SqlStatement statement : statements) {
+      StatementModel model = Templates.getModelNow(statement);
+      if (model.kind().isWrite()) {
+        TableScan target = model.getTarget();
+        ConstraintMonitor monitor =
+            ConstraintMonitor.getMonitor(
+                identity, target.resolveSchema(server.schema()), connector);
+        SchemaConstraints schema = monitor.getConstraints();
+        digest = schema.digest();
+        List<String> constraints = schema.byTable().get(target.table());
+        if (constraints == null) {
+          monitor.requestRefresh();
+        } else {
+          byTable.put(target.table(), constraints);
+        }
+      } else if (model.kind() == StatementModel.Kind.UNPARSED) {
+        digest =
+            ConstraintMonitor.getMonitor(identity, server.schema(), connector)
+                .getConstraints()
+                .digest();
+      }
+    }
+    return digest == null ? null : new SchemaConstraints(digest, byTable);
+  }
+
   private SqlCommand createCommand(Kind kind) {
+    return createCommand(kind, null);
+  }
+
+  private SqlCommand createCommand(Kind kind, @Nullable SchemaConstraints constraints) {
     return new SqlCommand(
         identity,
-        new SqlSession(server, transaction == null ? 0 : transaction.getId(), snapshotReads),
+        new SqlSession(
+            server, transaction == null ? 0 : transaction.getId(), snapshotReads, constraints),
         kind);
   }
 

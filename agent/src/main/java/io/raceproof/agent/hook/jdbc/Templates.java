@@ -66,6 +66,14 @@ final class Templates {
     }
   }
 
+  /** As {@link #getModel}, without waiting for the parser. */
+  static StatementModel getModelNow(SqlStatement statement) {
+    return MODELS
+        .getModel(statement.template())
+        .exceptionally(failure -> UNPARSED)
+        .getNow(UNPARSED);
+  }
+
   private static Executor createExecutor() {
     return new ThreadPoolExecutor(
         0,

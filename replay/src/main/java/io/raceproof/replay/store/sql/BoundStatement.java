@@ -215,8 +215,7 @@ record BoundStatement(
     List<TableScan> scans = execution.model().scans();
     List<BoundScan> boundScans = new ArrayList<>();
     for (TableScan scan : scans) {
-      Optional<Table> table =
-          database.findTable(scan.schema().isEmpty() ? defaultSchema : scan.schema(), scan.table());
+      Optional<Table> table = database.findTable(scan.resolveSchema(defaultSchema), scan.table());
       if (table.isEmpty()) {
         return List.of();
       }

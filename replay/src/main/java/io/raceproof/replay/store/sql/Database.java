@@ -1,6 +1,8 @@
 package io.raceproof.replay.store.sql;
 
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.sql.ConstraintReader;
+import io.raceproof.protocol.sql.SchemaConstraints;
 import io.raceproof.protocol.sql.SqlIdentity;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.replay.sandbox.SandboxException;
@@ -29,6 +31,7 @@ final class Database implements AutoCloseable {
   private final Connection connection;
 
   private final Map<String, List<Row>> baselines = new HashMap<>();
+  private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
   private List<Table> tables = List.of();
   private List<List<SqlValue>> schemaVersion = List.of();
 
@@ -53,6 +56,7 @@ final class Database implements AutoCloseable {
     if (!Queries.listRows(connection, server.getSchemaVersionQuery()).equals(schemaVersion)) {
       advanceSequences();
       schemaVersion = Queries.listRows(connection, server.getSchemaVersionQuery());
+      constraintsBySchema.clear();
       tables = new SchemaReader(server, connection).readTables();
       for (Table table : tables) {
         if (!baselines.containsKey(table.quotedName())) {
@@ -64,6 +68,15 @@ final class Database implements AutoCloseable {
 
   void advanceSequences() throws SQLException {
     server.advanceSequences(connection);
+  }
+
+  SchemaConstraints getConstraints(String schema) throws SQLException {
+    SchemaConstraints constraints = constraintsBySchema.get(schema);
+    if (constraints == null) {
+      constraints = ConstraintReader.readConstraints(connection, identity, schema);
+      constraintsBySchema.put(schema, constraints);
+    }
+    return constraints;
   }
 
   List<Table> getTables() {

@@ -88,7 +88,7 @@ final class DatabaseSeed {
     }
   }
 
-  List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+  List<UnknownRead> findUnknownReads(List<Event> runEvents) throws SQLException {
     return new UnknownReadFinder(database, state, recorded)
         .findUnknownReads(BoundStatement.bindEvents(filterEvents(runEvents), database));
   }

@@ -127,7 +127,7 @@ final class MysqlServer implements SqlServer {
 
   @Override
   public String getSchemaVersionQuery() {
-    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index)$'";
+    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index|trigger)$'";
   }
 
   @Override

@@ -130,7 +130,11 @@ final class PostgresServer implements SqlServer {
 
   @Override
   public String getSchemaVersionQuery() {
-    return "SELECT count(*), sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid >= 16384";
+    return """
+        SELECT count(*), sum(xmin::text::bigint) FROM (
+          SELECT xmin FROM pg_attribute WHERE attrelid >= 16384
+          UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_trigger) definitions
+        """;
   }
 
   @Override

@@ -73,6 +73,10 @@ final class RecordedState {
     replayedStatements.add(statement);
   }
 
+  List<BoundStatement> getReplayedStatements() {
+    return replayedStatements;
+  }
+
   /** Returns the first replayed statement on any table of {@code query}. */
   Optional<BoundStatement> findFirstStatement(BoundStatement query) {
     List<Table> tables = query.scans().stream().map(BoundScan::table).toList();

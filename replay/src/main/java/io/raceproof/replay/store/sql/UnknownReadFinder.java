@@ -9,6 +9,7 @@ import io.raceproof.protocol.sql.StatementModel.Kind;
 import io.raceproof.protocol.sql.TableScan;
 import io.raceproof.replay.store.GeneratedKeys;
 import io.raceproof.replay.store.UnknownRead;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ final class UnknownReadFinder {
   private final Database database;
   private final RecordedState state;
   private final List<BoundStatement> recorded;
+  private final ConstraintCheck constraints;
   private final List<BoundStatement> earlierWrites = new ArrayList<>();
   private final List<UnknownRead> reads = new ArrayList<>();
 
@@ -28,20 +30,22 @@ final class UnknownReadFinder {
     this.database = database;
     this.state = state;
     this.recorded = recorded;
+    constraints = new ConstraintCheck(database, recorded, state.getReplayedStatements());
   }
 
-  List<UnknownRead> findUnknownReads(List<BoundStatement> run) {
+  List<UnknownRead> findUnknownReads(List<BoundStatement> run) throws SQLException {
     for (BoundStatement statement : run) {
       if (statement.requestKind().executesStatements()) {
         checkServer(statement);
         checkSchema(statement);
-        checkUniqueKeys(statement);
+
         checkFirstResult(statement);
         statement.listReadScans().forEach(scan -> checkScan(statement, scan));
-        if (statement.getModel().kind().isWrite()
-            && !statement.scans().isEmpty()
-            && statement.getResult().hasAffectedRows()) {
-          earlierWrites.add(statement);
+        if (statement.getModel().kind().isWrite() && !statement.scans().isEmpty()) {
+          checkConstraints(statement);
+          if (statement.getResult().hasAffectedRows()) {
+            earlierWrites.add(statement);
+          }
         }
       }
     }
@@ -165,26 +169,13 @@ final class UnknownReadFinder {
         .toString();
   }
 
-  private void checkUniqueKeys(BoundStatement insert) {
-    if (streamRepetitions(insert)
-        .anyMatch(
-            other ->
-                other.getResult().errorState().equals(SqlResult.UNIQUE_VIOLATION)
-                    && !other.scans().isEmpty()
-                    && other.listInsertedRows().stream()
-                        .anyMatch(
-                            row ->
-                                other.getTarget().table().uniqueKeys().stream()
-                                    .noneMatch(row::hasValues)))) {
-      String table = insert.getTarget().table().name();
-      addRead(
-          insert,
-          "",
-          "production refused a duplicate row of "
-              + table
-              + ", which has no such unique key in the sandbox",
-          describeRemedy(insert, "a current dump of the schema"));
-    }
+  private void checkConstraints(BoundStatement write) throws SQLException {
+    constraints
+        .findDifference(write)
+        .or(() -> constraints.findMissingRefusal(write, earlierWrites))
+        .ifPresent(
+            reason ->
+                addRead(write, "", reason, describeRemedy(write, "a current dump of the schema")));
   }
 
   private void checkScan(BoundStatement statement, BoundScan scan) {

@@ -41,7 +41,10 @@ public final class JdbcRecorder implements Backend {
   public static Connection openConnection(String url) throws SQLException, IOException {
     return requireNonNull(
         DriverAdvice.wrapConnection(
-            url, DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")));
+            DriverManager.getDriver(url),
+            url,
+            null,
+            DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")));
   }
 
   /** Runs {@code body} in a trace of its own, and returns its commands. */

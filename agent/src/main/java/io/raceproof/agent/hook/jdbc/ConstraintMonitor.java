@@ -1,0 +1,126 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.concurrent.DaemonThreads;
+import io.raceproof.protocol.sql.ConstraintReader;
+import io.raceproof.protocol.sql.SchemaConstraints;
+import io.raceproof.protocol.sql.SqlIdentity;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Keeps the constraints of one production schema current. A background thread reads them over a
+ * short-lived connection of its own, so no request waits and no transaction is disturbed.
+ * Thread-safe.
+ */
+final class ConstraintMonitor {
+  private static final String THREAD_NAME = "raceproof-sql-constraints";
+  private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+  private static final int MAX_IDLE_INTERVAL_COUNT = 60;
+  private static final long BACKOFF_STEP_MILLIS = 50;
+  private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
+  private static final ScheduledExecutorService EXECUTOR =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> DaemonThreads.createThread(THREAD_NAME, task));
+
+  private final Schema schema;
+  private final AtomicBoolean refreshRequested = new AtomicBoolean();
+  private volatile Callable<Connection> connector;
+  private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
+  private volatile long backoffMillis;
+  private volatile boolean used;
+  private int idleIntervalCount;
+
+  private ConstraintMonitor(Schema schema, Callable<Connection> connector) {
+    this.schema = schema;
+    this.connector = connector;
+  }
+
+  /** Returns the schema's monitor. One that this call starts connects through {@code connector}. */
+  static ConstraintMonitor getMonitor(
+      SqlIdentity identity, String schemaName, Callable<Connection> connector) {
+    return MONITORS.computeIfAbsent(
+        new Schema(identity, schemaName),
+        schema -> {
+          ConstraintMonitor monitor = new ConstraintMonitor(schema, connector);
+          EXECUTOR.execute(monitor::refreshPeriodically);
+          return monitor;
+        });
+  }
+
+  /** Gives the database's monitors its newest credentials, because passwords rotate. */
+  static void updateConnector(SqlIdentity identity, Callable<Connection> connector) {
+    MONITORS.values().stream()
+        .filter(monitor -> monitor.schema.identity.equals(identity))
+        .forEach(monitor -> monitor.connector = connector);
+  }
+
+  static boolean isMonitorThread() {
+    return Thread.currentThread().getName().equals(THREAD_NAME);
+  }
+
+  SchemaConstraints getConstraints() {
+    if (!used) {
+      used = true;
+    }
+    return constraints;
+  }
+
+  /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
+  void requestRefresh() {
+    if (refreshRequested.compareAndSet(false, true)) {
+      var unused = EXECUTOR.schedule(this::refreshOnRequest, backoffMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void refreshOnRequest() {
+    long previousMillis = backoffMillis;
+    backoffMillis = previousMillis * 3 / 2 + BACKOFF_STEP_MILLIS;
+    refreshRequested.set(false);
+    readConstraints();
+  }
+
+  private void refreshPeriodically() {
+    idleIntervalCount = used ? 0 : idleIntervalCount + 1;
+    used = false;
+    if (idleIntervalCount > MAX_IDLE_INTERVAL_COUNT) {
+      MONITORS.remove(schema);
+      return;
+    }
+    if (!refreshRequested.get()) {
+      backoffMillis = 0;
+    }
+    readConstraints();
+    var unused =
+        EXECUTOR.schedule(
+            this::refreshPeriodically, REFRESH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void readConstraints() {
+    try (Activation ignored = Tracer.suppress();
+        Connection connection = connector.call()) {
+      connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
+      constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
+    } catch (Exception | LinkageError failure) {
+      constraints = SchemaConstraints.UNKNOWN;
+      SqlCommand.countUnwatched(
+          "constraints of database "
+              + schema.identity.database()
+              + ": "
+              + failure.getClass().getName());
+      if (backoffMillis < REFRESH_INTERVAL.toMillis()) {
+        requestRefresh();
+      }
+    }
+  }
+
+  private record Schema(SqlIdentity identity, String name) {}
+}
