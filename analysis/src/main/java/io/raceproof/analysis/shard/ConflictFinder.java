@@ -19,7 +19,8 @@ final class ConflictFinder {
   static final long DETACHED_DELAY_MICROS = 2_000_000;
 
   private static final int MAX_VARIANT_COUNT = 256;
-  private static final int MAX_SKIPPED_COUNT = 1024;
+  private static final int SKIP_BUDGET_PER_ACCESS = 32;
+  private static final int MAX_SKIP_BUDGET = 1 << 21;
   private static final int PREFETCH_COUNT = 64;
   private static final int PATTERN_SLOT_COUNT = 4096;
   private static final int PARTICIPANT_CACHE_SIZE = 256;
@@ -43,6 +44,12 @@ final class ConflictFinder {
   private final boolean[] variantFull = new boolean[MAX_VARIANT_COUNT];
   private int variantCount;
 
+  /**
+   * How many newer entries late accesses may still pass without pruning them. It keeps the cost of
+   * a late backlog on a hot key linear.
+   */
+  private int skipBudget = MAX_SKIP_BUDGET;
+
   private enum Retention {
     PAIR,
     KEEP,
@@ -61,6 +68,7 @@ final class ConflictFinder {
     if (current.index() % PREFETCH_COUNT == 0) {
       prefetchLists(current.index());
     }
+    skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_ACCESS);
     AccessRecord access = current.access();
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;
     if (access.site().detached()) {
@@ -109,12 +117,11 @@ final class ConflictFinder {
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variantCount = 0;
     long newerIndex = AccessLog.NONE;
-    int skippedCount = 0;
     for (long index = heads.getHead(listId);
         index != AccessLog.NONE;
         index = log.getLink(index, link)) {
-      if (skippedCount < MAX_SKIPPED_COUNT && isSequentialSuccessor(index, current.access())) {
-        skippedCount++;
+      if (skipBudget > 0 && isSequentialSuccessor(index, current.access())) {
+        skipBudget--;
         newerIndex = index;
         continue;
       }
@@ -186,10 +193,10 @@ final class ConflictFinder {
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
     variantCount = 0;
-    int skippedCount = 0;
     while (olderIndex != AccessLog.NONE
         && !log.endsBefore(olderIndex, current.getPosition().endMicros() + 1)) {
-      if (++skippedCount > MAX_SKIPPED_COUNT
+      skipBudget = Math.max(0, skipBudget - 1);
+      if (skipBudget == 0
           && decideRetention(olderIndex, current.getPosition()) == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(olderIndex, link));
       } else {

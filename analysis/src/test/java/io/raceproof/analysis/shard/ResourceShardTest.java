@@ -356,6 +356,26 @@ class ResourceShardTest {
                     && witness.second().traceId() == late.traceId);
   }
 
+  @Test
+  void lostUpdateAtTheEndOfALateBacklogOnAHotKeyIsFound() {
+    for (int millis = 0; millis < 90_000; millis += 2) {
+      history.startRequest(KEY, millis).addIncrement(millis, 1, 2);
+    }
+    history.runShard(95_000);
+    for (int millis = 1; millis < 40_000; millis += 2) {
+      history.startRequest(KEY, millis).addIncrement(millis, 1, 2);
+    }
+    Request writeBack = history.startRequest(KEY, 39_990);
+    writeBack.addRead(39_991, 2);
+    writeBack.addWrite(40_001, 0);
+
+    assertThat(history.runShard())
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.OVERWRITTEN_READ
+                    && witness.second().traceId() == writeBack.traceId);
+  }
+
   private void addReadsOfTwoValues() {
     Request first = history.startRequest(KEY, 0);
     Request second = history.startRequest(KEY, 0);
