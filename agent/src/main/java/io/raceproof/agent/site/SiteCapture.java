@@ -18,8 +18,13 @@ public final class SiteCapture {
   private static final int MAX_FRAME_COUNT = 8;
   private static final int MAX_CACHED_SITE_COUNT = 8192;
 
-  /** Frames outside this wrapper belong to whichever thread happened to run the task. */
-  private static final String TASK_BOUNDARY = "io.raceproof.agent.hook.concurrent.Forked";
+  /** Frames outside these classes belong to whichever thread happened to run the task. */
+  private static final String[] TASK_BOUNDARIES = {
+    "io.raceproof.agent.hook.concurrent.Forked",
+    "java.util.concurrent.CountedCompleter",
+    "java.util.concurrent.Recursive",
+    "java.util.concurrent.ThreadPoolExecutor$CallerRunsPolicy"
+  };
 
   private static final Pattern SPRING_PROXY =
       Pattern.compile("(.+)\\$\\$(?:EnhancerBy)?SpringCGLIB\\$\\$\\w+");
@@ -80,7 +85,7 @@ public final class SiteCapture {
   private static List<CodeFrame> resolveFrames(Throwable stack) {
     List<CodeFrame> frames = new ArrayList<>();
     for (StackTraceElement frame : stack.getStackTrace()) {
-      if (frame.getClassName().startsWith(TASK_BOUNDARY)) {
+      if (CodeOwner.hasPrefix(frame.getClassName(), TASK_BOUNDARIES)) {
         break;
       }
       if (CodeOwner.isStableApplicationClass(frame.getClassName())) {
