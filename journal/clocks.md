@@ -44,6 +44,25 @@ The last three were found by the first two runs of `CausalOrderTest`.
 Each probe applies the smallest correction that it proves necessary, not the midpoint of its round trip. Processes that share a
 correct clock then keep their exact order, where the midpoint would add up to half a round trip of error to each.
 
+## Cluster time
+
+Collectors at first only measured the spread of their clocks, and emitters added it to their uncertainty. That was sound for a steady
+skew, but 50 ms of uncertainty is longer than most requests, so nearly every order was in doubt. It was unsound after a jump: an emitter
+that had probed since accounted for half of the spread, and one that had not for none of it.
+
+| Option | Why not |
+|---|---|
+| Follow the fastest clock | One clock that is an hour ahead moves the cluster |
+| Follow the oldest collector | The same, if that one is wrong; and collectors that start together need a tie-break |
+| The median of the system clocks | It steps by tens of milliseconds whenever a collector joins or dies |
+| **The median of the corrected clocks, within 100 ms of the system clocks' median** | |
+
+Latency is measured between monotonic clocks, and offsets travel beside it, so a correction does not invalidate the minimum filter. An
+emitter now also counts its own recent corrections, and a peer's drag, as uncertainty.
+
+With collectors at -40, 0 and +40 ms and services within ±40 ms, through a preloaded `clock_gettime`, seed 81 of the fleet gave 29 of 29
+bugs and no false report.
+
 ## Open
 
 A handler that passes its response to another task and keeps working is treated as finished at the response. Labelling that exactly

@@ -21,16 +21,28 @@ final class TaskValueSource {
   private static final long UUID_VERSION_MASK = 0xf000;
   private static final long UUID_VERSION_4 = 0x4000;
 
+  /** A perturbed clock is this far ahead, which changes every digit from the seconds on. */
+  private static final long PERTURBED_OFFSET_NANOS = 1_111_111_111;
+
+  /** It gains this much more with each reading, which changes measured durations. */
+  private static final long PERTURBED_TICK_NANOS = 1_111_111;
+
+  /** The bits that hold neither a UUID's version nor its variant, in either half. */
+  private static final long UUID_RANDOM_BITS = 0x3FFF_FFFF_FFFF_0FFFL;
+
   private final long seed;
+  private final boolean perturbed;
   private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
   private final Map<Caller, Long> derivedCounts = new HashMap<>();
   private long epochNanos;
   private long monotonicNanos;
+  private long readingCount;
 
   private record Caller(Source source, int hash) {}
 
   TaskValueSource(long seed, TaskValues values) {
     this.seed = seed;
+    perturbed = values.perturbed();
     epochNanos = values.epochNanos();
     monotonicNanos = values.monotonicNanos();
     for (ConsumedValue value : values.recorded()) {
@@ -42,6 +54,19 @@ final class TaskValueSource {
   }
 
   synchronized long supplyValue(Source source, int callerHash) {
+    long value = takeValue(source, callerHash);
+    if (!perturbed) {
+      return value;
+    }
+    return switch (source) {
+      case EPOCH_NANOS, MONOTONIC_NANOS ->
+          value + PERTURBED_OFFSET_NANOS + PERTURBED_TICK_NANOS * readingCount++;
+      case RANDOM_BITS -> ~value;
+      case UUID_BITS -> value ^ UUID_RANDOM_BITS;
+    };
+  }
+
+  private long takeValue(Source source, int callerHash) {
     Caller caller = new Caller(source, callerHash);
     Deque<Long> remaining = recordedValues.get(caller);
     Long recorded = remaining == null ? null : remaining.poll();

@@ -11,12 +11,17 @@ import java.util.List;
  *
  * @param epochNanos the wall clock when the task starts, for readings beyond {@code recorded}
  * @param monotonicNanos the monotonic clock at the same instant
+ * @param perturbed whether the task gets other values than it otherwise would
  */
-public record TaskValues(long epochNanos, long monotonicNanos, List<ConsumedValue> recorded) {
+public record TaskValues(
+    long epochNanos, long monotonicNanos, List<ConsumedValue> recorded, boolean perturbed) {
   public static TaskValues decode(Bytes bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new TaskValues(
-        reader.readLong(), reader.readLong(), ConsumedValue.decodeAll(reader.readBytes()));
+        reader.readLong(),
+        reader.readLong(),
+        ConsumedValue.decodeAll(reader.readBytes()),
+        reader.readBoolean());
   }
 
   public Bytes encode() {
@@ -24,6 +29,7 @@ public record TaskValues(long epochNanos, long monotonicNanos, List<ConsumedValu
     writer.writeLong(epochNanos);
     writer.writeLong(monotonicNanos);
     writer.writeBytes(ConsumedValue.encodeAll(recorded));
+    writer.writeBoolean(perturbed);
     return writer.toBytes();
   }
 }

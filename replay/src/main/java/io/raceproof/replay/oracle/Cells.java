@@ -96,7 +96,9 @@ final class Cells {
     if (ValueMask.containsPlaceholder(resource.key() + resource.field() + path)) {
       countElement(resource, path, text);
     } else {
-      values.put(new Cell(resource, path, false), mask.maskText(text));
+      values.put(
+          new Cell(resource, path, false),
+          mask.maskValue(resource.key() + " " + resource.field() + path, text));
     }
   }
 
@@ -104,7 +106,7 @@ final class Cells {
     // The iteration order of a map, and so of a JSON object's fields, differs between processes.
     String content =
         Text.parseDocument(text).isEmpty()
-            ? mask.maskText(text)
+            ? mask.maskValue(resource.field() + path, text)
             : Text.parseFields(text).stream()
                 .map(field -> mask.maskText(field.name() + "=" + field.value()))
                 .sorted()

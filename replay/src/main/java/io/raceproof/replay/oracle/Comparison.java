@@ -33,7 +33,11 @@ final class Comparison {
     runs.addAll(experiment.soloRuns());
     runs.addAll(experiment.serialRuns());
     List<MaskedRun> maskedRuns =
-        runs.stream().map(MaskedRun.createFactory(runs, inputs, declarations)).toList();
+        runs.stream()
+            .map(
+                MaskedRun.createFactory(
+                    runs, inputs, declarations, new NoiseMask(experiment.repetitions())))
+            .toList();
     suspect = maskedRuns.get(0);
     seed = maskedRuns.get(1);
     maskedRuns.stream().skip(1).forEach(run -> referencesByOrder.put(run.actorOrder(), run));

@@ -55,7 +55,10 @@ public final class HarmOracle {
   public boolean haveEqualOutcomes(StoreState seed, Run first, Run second) {
     Function<Run, MaskedRun> factory =
         MaskedRun.createFactory(
-            List.of(first, second), new Inputs(seed, first, List.of()), declarations);
+            List.of(first, second),
+            new Inputs(seed, first, List.of()),
+            declarations,
+            NoiseMask.EMPTY);
     MaskedRun firstMasked = factory.apply(first);
     MaskedRun secondMasked = factory.apply(second);
     return firstMasked.cells().streamDifferences(secondMasked.cells()).findAny().isEmpty()

@@ -90,13 +90,8 @@ final class IgnoredConflictRule implements HarmRule {
   }
 
   private static String describeOutput(Event event) {
-    if (event.kind() == EventKind.ENTRY && Responses.isHttp(event.operation())) {
-      return Responses.decodeResponse(event.operation())
-          .map(response -> response.status() + " " + Text.decodeBytes(response.body().content()))
-          .orElse("");
-    }
-    return event.kind() == EventKind.COMMAND
-        ? Text.decodeRequest(event)
-        : event.site().frames().toString();
+    return event.kind() == EventKind.CALL
+        ? event.site().frames().toString()
+        : Text.decodeOutput(event);
   }
 }

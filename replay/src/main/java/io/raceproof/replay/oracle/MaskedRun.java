@@ -41,13 +41,13 @@ final class MaskedRun {
 
   /** Returns a function that masks any of {@code runs}, so that their outcomes are comparable. */
   static Function<Run, MaskedRun> createFactory(
-      List<Run> runs, Inputs inputs, Declarations declarations) {
+      List<Run> runs, Inputs inputs, Declarations declarations, NoiseMask noise) {
     long clockSeconds = findClockSeconds(runs);
     IdSequences sequences = new IdSequences(runs, inputs);
     return run ->
         new MaskedRun(
             run,
-            new ValueMask(run, inputs, clockSeconds, sequences.findAllocatedIds(run)),
+            new ValueMask(run, inputs, clockSeconds, sequences.findAllocatedIds(run), noise),
             declarations);
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
@@ -59,6 +60,21 @@ final class Text {
     return event.operation().protocol() == Protocol.REDIS
         ? RESP_LENGTH.matcher(text).replaceAll("")
         : text;
+  }
+
+  /** Decodes what a service sent: a command, a call's URI and body, or an entry's response. */
+  static String decodeOutput(Event event) {
+    Operation operation = event.operation();
+    if (!Responses.isHttp(operation)) {
+      return event.kind() == EventKind.COMMAND ? decodeRequest(event) : "";
+    }
+    if (event.kind() == EventKind.CALL) {
+      RecordedRequest request = RecordedRequest.decode(operation.request());
+      return request.uri() + " " + decodeBytes(request.body().content());
+    }
+    return Responses.decodeResponse(operation)
+        .map(response -> response.status() + " " + decodeBytes(response.body().content()))
+        .orElse("");
   }
 
   static Stream<String> splitTokens(String text) {

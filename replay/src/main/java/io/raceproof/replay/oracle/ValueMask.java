@@ -22,11 +22,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Replaces the clock readings, random values and allocated ids of one run with placeholders. */
 final class ValueMask {
-  private static final String ID = "<id>";
+  static final String ID = "<id>";
   private static final String TIME_PREFIX = "<time";
   private static final Pattern MASKABLE =
       Pattern.compile(
@@ -49,9 +50,11 @@ final class ValueMask {
   private final long clockSeconds;
   private final Set<String> allocatedIds;
   private final String randomText;
+  private final NoiseMask noise;
   private final Map<Resource, Resource> maskedResources = new HashMap<>();
 
-  ValueMask(Run run, Inputs inputs, long clockSeconds, Set<String> allocatedIds) {
+  ValueMask(Run run, Inputs inputs, long clockSeconds, Set<String> allocatedIds, NoiseMask noise) {
+    this.noise = noise;
     this.inputs = inputs;
     this.clockSeconds = clockSeconds;
     this.allocatedIds = allocatedIds;
@@ -65,7 +68,8 @@ final class ValueMask {
         noRun,
         new Inputs(noRun.finalState(), noRun, List.of()),
         event.position().startMicros() / 1_000_000,
-        allocatedIds);
+        allocatedIds,
+        NoiseMask.EMPTY);
   }
 
   static boolean containsPlaceholder(String maskedText) {
@@ -84,7 +88,12 @@ final class ValueMask {
   }
 
   String maskText(String text) {
-    Matcher matcher = MASKABLE.matcher(text);
+    return maskValue("", text);
+  }
+
+  /** Masks {@code text}, which is stored under {@code name}. */
+  String maskValue(String name, String text) {
+    Matcher matcher = MASKABLE.matcher(noise.maskValue(name, text, inputs));
     return matcher.replaceAll(match -> Matcher.quoteReplacement(maskToken(matcher)));
   }
 
@@ -101,7 +110,8 @@ final class ValueMask {
 
   /** Returns the random and allocated ids in {@code text}. */
   List<String> findGeneratedIds(String text) {
-    List<String> ids = new ArrayList<>();
+    List<String> ids =
+        noise.streamMaskedTokens(text, inputs).collect(Collectors.toCollection(ArrayList::new));
     for (Matcher matcher = MASKABLE.matcher(text); matcher.find(); ) {
       if (maskToken(matcher).contains(ID)) {
         ids.add(matcher.group());

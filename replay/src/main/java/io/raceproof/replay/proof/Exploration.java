@@ -1,6 +1,7 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
@@ -9,24 +10,19 @@ import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.schedule.LiveSetGrewException;
-import io.raceproof.replay.schedule.PathProbe;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +36,7 @@ final class Exploration {
   private final Runner runner;
   private final HarmOracle oracle;
   private final Options options;
-  private final StoreState seedState;
-  private final Map<List<Integer>, RunResult> references = new LinkedHashMap<>();
-  private @Nullable List<String> pathParameters;
+  private final ReferenceRuns references;
   private Verdict.@Nullable Inconclusive firstDoubt;
 
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
@@ -51,8 +45,7 @@ final class Exploration {
     this.options = options;
     plan = context.plan();
     runner = new Runner(context, options.freshProcesses);
-    context.seed().resetStores();
-    seedState = context.stores().snapshotState();
+    references = new ReferenceRuns(context, runner, oracle, options);
   }
 
   /**
@@ -62,7 +55,7 @@ final class Exploration {
     for (int actor : plan.listActors()) {
       runReference(List.of(actor));
     }
-    checkRepeatable(List.of(0));
+    references.checkRepeatable(List.of(0));
     checkConflictReached();
     List<Schedule> schedules = listSchedules();
     for (List<Integer> order :
@@ -105,7 +98,7 @@ final class Exploration {
         plan.listActors().stream()
             .map(
                 actor ->
-                    getReference(List.of(actor)).operations().stream()
+                    references.getResult(List.of(actor)).operations().stream()
                         .filter(step -> step.actorIndex() == actor)
                         .toList())
             .toList();
@@ -126,7 +119,15 @@ final class Exploration {
 
   private Optional<Proof> trySchedule(Schedule schedule) throws IOException {
     RunResult suspect = runner.execute(schedule);
-    Judgment judgment = judge(suspect);
+    Optional<Judgment.Harmful> harm = findHarm(suspect);
+    return harm.isEmpty()
+        ? Optional.empty()
+        : reproduceHarm(schedule, suspect, harm.get().diagnosis());
+  }
+
+  /** Judges {@code suspect}, and records a doubt if it is undecided. */
+  private Optional<Judgment.Harmful> findHarm(RunResult suspect) throws IOException {
+    Judgment judgment = references.judgeRun(suspect);
     if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
       addDoubt(suspect.doubt());
     } else if (judgment instanceof Judgment.Undecided undecided) {
@@ -136,7 +137,7 @@ final class Exploration {
       }
     } else if (judgment instanceof Judgment.Harmful harmful
         && !belongsToAnotherSignature(harmful)) {
-      return Optional.of(reproduceHarm(schedule, harmful.diagnosis()));
+      return Optional.of(harmful);
     }
     return Optional.empty();
   }
@@ -149,31 +150,48 @@ final class Exploration {
         && plan.isCheckThenAct();
   }
 
-  private Proof reproduceHarm(Schedule schedule, Diagnosis diagnosis) throws IOException {
-    for (List<Integer> order : references.keySet()) {
-      if (order.size() == plan.actors().size()) {
-        checkRepeatable(order);
-      }
+  /** Returns nothing if the harm in {@code first} turns out to lie only in noise. */
+  private Optional<Proof> reproduceHarm(Schedule schedule, RunResult first, Diagnosis diagnosis)
+      throws IOException {
+    for (RunResult serial : references.listSerialResults()) {
+      references.checkRepeatable(serial.run().actorOrder());
     }
     if (options.recordedBuild) {
       runner.checkFidelity();
     }
     requireHarm(runner.execute(schedule), diagnosis);
-    // A bundle reruns on cold processes, so one reproduction of the first proof does too.
-    RunResult third = runner.executeForReport(schedule, options.recordedBuild);
-    return new ProofBuilder(context, createExperiment(third), requireHarm(third, diagnosis), third)
-        .build();
+    Optional<Run> perturbed = runner.executePerturbed(schedule);
+    RunResult third = runner.executeForReport(schedule, needsRestart());
+    requireHarm(third, diagnosis);
+
+    // A restart separates each run from its repetition, so that a process's own id shows as noise
+    // too.
+    perturbed.ifPresent(
+        run -> List.of(first, third).forEach(original -> references.addRepetition(original, run)));
+    references.repeatRuns();
+    return findHarm(third)
+        .map(
+            harm ->
+                new ProofBuilder(context, references.createExperiment(third), harm, third).build());
   }
 
-  private Judgment.Harmful requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
-    if (repeated.doubt() == null
-        && judge(repeated) instanceof Judgment.Harmful harmful
-        && harmful.diagnosis().harm() == expected.harm()) {
-      return harmful;
+  /** A bundle reruns on cold processes, so one reproduction of the first proof does too. */
+  private boolean needsRestart() {
+    Set<Origin> origins = plan.liveSet().getOrigins();
+    return options.recordedBuild
+        || origins.stream().map(Origin::service).distinct().count() < origins.size();
+  }
+
+  private void requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
+    boolean reproduced =
+        repeated.doubt() == null
+            && references.judgeRun(repeated) instanceof Judgment.Harmful harmful
+            && harmful.diagnosis().harm() == expected.harm();
+    if (!reproduced) {
+      throw runner.explainDivergence(
+          "The harm did not reproduce three times: " + expected.summary(),
+          "none: the services depend on an input that is not recorded");
     }
-    throw runner.explainDivergence(
-        "The harm did not reproduce three times: " + expected.summary(),
-        "none: the services depend on an input that is not recorded");
   }
 
   /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
@@ -181,8 +199,8 @@ final class Exploration {
     // Another build may use other keys, but no access to such a store means that its hook is off.
     String scheme = plan.contested().store().split(":", 2)[0];
     boolean reached =
-        references.values().stream()
-            .flatMap(solo -> solo.run().steps().stream())
+        references
+            .streamSteps()
             .flatMap(step -> step.event().accesses().stream())
             .anyMatch(
                 access ->
@@ -202,8 +220,8 @@ final class Exploration {
 
   private Optional<Verdict.Inconclusive> findRejectedRequest() {
     List<Event> injected =
-        references.values().stream()
-            .flatMap(result -> result.run().steps().stream())
+        references
+            .streamSteps()
             .filter(step -> step.execution() == RunStep.Execution.INJECTED)
             .map(RunStep::event)
             .toList();
@@ -215,8 +233,7 @@ final class Exploration {
     for (RunStep step : suspect.operations()) {
       boolean surplus =
           step.execution() != RunStep.Execution.LIVE
-              && references.values().stream()
-                  .filter(reference -> reference.run().actorOrder().size() == plan.actors().size())
+              && references.listSerialResults().stream()
                   .anyMatch(
                       serial ->
                           serial.operations().stream()
@@ -227,49 +244,11 @@ final class Exploration {
     }
   }
 
-  private void checkRepeatable(List<Integer> order) throws IOException {
-    if (!options.freshProcesses
-        && !oracle.haveEqualOutcomes(
-            seedState,
-            getReference(order).run(),
-            runner.execute(Schedule.ofReference(order)).run())) {
-      throw new Runner.StateLeakException();
-    }
-  }
-
   private void runReference(List<Integer> order) throws IOException {
-    RunResult result = runner.execute(Schedule.ofReference(order));
-    references.put(order, result);
+    RunResult result = references.addRun(order);
     if (result.doubt() != null) {
       addDoubt(result.doubt());
     }
-  }
-
-  private RunResult getReference(List<Integer> order) {
-    return Objects.requireNonNull(references.get(order));
-  }
-
-  private Judgment judge(RunResult suspect) throws IOException {
-    Judgment judgment = oracle.judge(createExperiment(suspect));
-    if (pathParameters == null
-        && (!(judgment instanceof Judgment.Harmless) || !plan.issueOrder().isEmpty())) {
-      pathParameters = PathProbe.findParameters(context);
-      return judge(suspect);
-    }
-    StepText.logJudgment(judgment);
-    return judgment;
-  }
-
-  private Experiment createExperiment(RunResult suspect) {
-    List<Run> runs = references.values().stream().map(RunResult::run).toList();
-    return new Experiment(
-        seedState,
-        runs.subList(0, plan.actors().size()),
-        runs.subList(plan.actors().size(), runs.size()),
-        plan.issueOrder(),
-        suspect.run(),
-        options.patternUsages,
-        Objects.requireNonNullElse(pathParameters, List.of()));
   }
 
   private void addDoubt(Verdict.Inconclusive doubt) {

@@ -5,14 +5,17 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -41,6 +44,19 @@ final class Runner {
     RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
     StepText.logRun(schedule, result);
     return result;
+  }
+
+  /**
+   * Repeats {@code schedule} on the running processes with other clock and random values, if the
+   * recording allows it.
+   */
+  Optional<Run> executePerturbed(Schedule schedule) throws IOException {
+    try {
+      return Optional.of(execute(schedule.withPerturbation(), false, false).run());
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+      return Optional.empty();
+    }
   }
 
   /** Performs the run that a report shows, on fresh processes if {@code cold}. */

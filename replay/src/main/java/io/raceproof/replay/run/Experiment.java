@@ -17,6 +17,7 @@ import java.util.List;
  *     issueOrder} or an invariant uses {@code previous}
  * @param patternUsages how the fleet uses the key patterns of the candidate's traces
  * @param pathParameters the words in the requests' paths that are parameters, not parts of a route
+ * @param repetitions of some of the runs, to reveal noise
  */
 public record Experiment(
     StoreState seed,
@@ -25,4 +26,5 @@ public record Experiment(
     List<Integer> issueOrder,
     Run suspect,
     List<PatternUsage> patternUsages,
-    List<String> pathParameters) {}
+    List<String> pathParameters,
+    List<Repetition> repetitions) {}

@@ -36,7 +36,7 @@ public final class LocalTestbed implements Testbed {
   private final Router router;
   private final Stepper stepper;
   private Set<Origin> origins = Set.of();
-  private volatile RunState run = new RunState(List.of(), waits::allocateGateId);
+  private volatile RunState run = new RunState(List.of(), false, waits::allocateGateId);
 
   public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
 
@@ -106,8 +106,8 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
-  public void beginRun(List<Trace> recordedTraces) {
-    run = new RunState(recordedTraces, waits::allocateGateId);
+  public void beginRun(List<Trace> recordedTraces, boolean perturbed) {
+    run = new RunState(recordedTraces, perturbed, waits::allocateGateId);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
       process.requireAlive();
@@ -186,7 +186,7 @@ public final class LocalTestbed implements Testbed {
     }
     stepper.finishRun().forEach(ServiceProcess::kill);
     run.listCalls().forEach(call -> call.fail(Completion.FAILED));
-    run = new RunState(List.of(), waits::allocateGateId);
+    run = new RunState(List.of(), false, waits::allocateGateId);
     startMissingProcesses();
   }
 

@@ -33,9 +33,9 @@ final class RunState {
 
   private long progressCount;
 
-  RunState(List<Trace> recordedTraces, LongSupplier gateIds) {
+  RunState(List<Trace> recordedTraces, boolean perturbed, LongSupplier gateIds) {
     this.gateIds = gateIds;
-    values = new ValueSupplier(recordedTraces);
+    values = new ValueSupplier(recordedTraces, perturbed);
     addresses = new RecordedAddresses(recordedTraces);
   }
 

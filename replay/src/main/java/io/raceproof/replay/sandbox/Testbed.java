@@ -39,9 +39,9 @@ public interface Testbed {
   /**
    * Begins a run. An entry that is started from a recorded one consumes the clock and random values
    * that {@code recordedTraces} hold for it, then values derived from its trace id, path and start
-   * time.
+   * time. With {@code perturbed}, each of those values is altered.
    */
-  void beginRun(List<Trace> recordedTraces);
+  void beginRun(List<Trace> recordedTraces, boolean perturbed);
 
   /**
    * Starts a recorded HTTP entry, at any depth of its trace, or a recorded job run, in the process

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ValueSupplier {
   private final List<Event> recordedEvents;
+  private final boolean perturbed;
 
   /** By the id of the task's path. */
   private final Map<EventId, List<ConsumedValue>> unusedValues = new HashMap<>();
@@ -32,7 +33,8 @@ final class ValueSupplier {
 
   private final Map<Long, Long> sleptNanosByTrace = new HashMap<>();
 
-  ValueSupplier(List<Trace> recordedTraces) {
+  ValueSupplier(List<Trace> recordedTraces, boolean perturbed) {
+    this.perturbed = perturbed;
     recordedEvents =
         recordedTraces.stream()
             .flatMap(trace -> trace.events().stream())
@@ -80,7 +82,8 @@ final class ValueSupplier {
             new TaskValues(
                 epochNanos,
                 epochNanos + estimateMonotonicOffset(entry.origin()),
-                values == null ? List.of() : values));
+                values == null ? List.of() : values,
+                perturbed));
       }
     }
     return Optional.empty();

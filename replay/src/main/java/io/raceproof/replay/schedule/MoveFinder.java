@@ -236,7 +236,10 @@ final class MoveFinder {
             call,
             counterpart,
             StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
-    if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
+    if (schedule.perturbed()) {
+      // The perturbation alters generated arguments, but the run must follow its original.
+      reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
+    } else if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
         || (reply.isEmpty() && addUnrecordedCallee(call))) {
       throw new LiveSetGrewException(Events.describeRoute(call));
     }

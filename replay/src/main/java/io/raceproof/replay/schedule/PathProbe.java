@@ -56,7 +56,7 @@ public final class PathProbe {
       throws IOException {
     Testbed testbed = context.testbed();
     context.seed().resetStores();
-    testbed.beginRun(context.plan().recording().listTraces());
+    testbed.beginRun(context.plan().recording().listTraces(), false);
     try {
       testbed.injectEntry(replaceSegment(root, word));
       for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {

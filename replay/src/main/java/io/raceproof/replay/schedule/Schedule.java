@@ -8,8 +8,18 @@ import java.util.List;
  * Whenever the chosen actor is blocked, the next one in {@code actorOrder} takes one step.
  *
  * @param actorOrder the actors that take part
+ * @param perturbed whether the actors consume altered clock readings and random values
  */
-public record Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
+public record Schedule(
+    Mode mode, List<Segment> segments, List<Integer> actorOrder, boolean perturbed) {
+  public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
+    this(mode, segments, actorOrder, false);
+  }
+
+  public Schedule withPerturbation() {
+    return new Schedule(mode, segments, actorOrder, true);
+  }
+
   public static Schedule ofReference(List<Integer> actorOrder) {
     return new Schedule(Mode.REFERENCE, List.of(), actorOrder);
   }

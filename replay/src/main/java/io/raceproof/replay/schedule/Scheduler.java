@@ -22,7 +22,7 @@ public final class Scheduler {
   public static RunResult executeSchedule(
       RunContext context, Schedule schedule, boolean captureStates) throws IOException {
     context.seed().resetStores();
-    context.testbed().beginRun(context.plan().recording().listTraces());
+    context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbed());
     try {
       RunLog log = new RunLog(context.plan().actors());
       MoveFinder finder = new MoveFinder(context, schedule, log);

@@ -15,6 +15,7 @@ import io.raceproof.replay.store.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,7 +59,13 @@ public final class StubReplies {
     // In another build, the same call comes from another site.
     Optional<Event> own =
         counterpart
-            .filter(equivalents::contains)
+            .filter(
+                recorded ->
+                    equivalents.contains(recorded)
+                        || (examples.contains(recorded)
+                            && arguments.differsOnlyInNewIds(
+                                CallArguments.of(recorded, Set.of()),
+                                text -> isRecorded(plan, text))))
             .or(
                 () ->
                     equivalents.stream()
@@ -95,6 +102,15 @@ public final class StubReplies {
                     StoreDrivers.findDriver(event.operation().protocol()).stream()
                         .flatMap(driver -> driver.listAllocatedIds(event).stream())))
         .collect(Collectors.toSet());
+  }
+
+  private static boolean isRecorded(ReplayPlan plan, String text) {
+    Pattern word = Pattern.compile("(?<!\\w)" + Pattern.quote(text) + "(?!\\w)");
+    return plan.recording()
+        .streamEvents()
+        .map(Event::operation)
+        .flatMap(operation -> Stream.of(operation.request(), operation.response()))
+        .anyMatch(bytes -> word.matcher(bytes.toUtf8()).find());
   }
 
   private static boolean hasWholeReply(Event call) {

@@ -20,7 +20,8 @@ class HarmOracleTest {
             UpdateScenarios.streamAll(),
             CheckScenarios.streamEffects(),
             CheckScenarios.streamChecks(),
-            OrderScenarios.streamAll())
+            OrderScenarios.streamAll(),
+            NoiseScenarios.streamAll())
         .flatMap(Function.identity());
   }
 

@@ -25,6 +25,7 @@ import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -39,12 +40,19 @@ final class ModelClient {
   private final ModelScenario.Request request;
   private final ModelStore store;
   private final List<RunStep> steps;
+  private final boolean perturbed;
   private final List<String> replies = new ArrayList<>();
   private int replyIndex;
   private int replyLimit;
   private boolean finished;
 
-  ModelClient(int actor, ModelScenario.Request request, ModelStore store, List<RunStep> steps) {
+  ModelClient(
+      int actor,
+      ModelScenario.Request request,
+      ModelStore store,
+      List<RunStep> steps,
+      boolean perturbed) {
+    this.perturbed = perturbed;
     this.actor = actor;
     this.request = request;
     this.store = store;
@@ -74,6 +82,11 @@ final class ModelClient {
   /** Returns a time that differs between actors and between attempts. */
   long readClock() {
     return CLOCK_MILLIS + actor * 100L + replyIndex;
+  }
+
+  /** Returns a generator whose output differs between actors, and in a perturbed run. */
+  SplittableRandom createRandom() {
+    return new SplittableRandom(2L * actor + (perturbed ? 1 : 0));
   }
 
   long measureMillis() {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Repetition;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
@@ -115,14 +116,17 @@ final class ModelScenario {
     List<Integer> actors = IntStream.range(0, requests.size()).boxed().toList();
     List<Run> references =
         streamOrders(List.of(), actors)
-            .map(order -> execute(order, List.of(), new ArrayList<>()))
+            .map(order -> execute(order, List.of(), new ArrayList<>(), false))
             .toList();
     List<Run> soloRuns = references.stream().filter(run -> run.actorOrder().size() == 1).toList();
     List<Run> serialRuns = references.stream().filter(run -> run.actorOrder().size() > 1).toList();
+    List<Repetition> repetitions =
+        references.stream().map(run -> repeatRun(run, List.of())).toList();
     List<Judgment> judgments = new ArrayList<>();
     List<List<Integer>> prefixes = new ArrayList<>(List.of(firstSteps));
     while (!prefixes.isEmpty()) {
-      Run suspect = execute(actors, prefixes.remove(prefixes.size() - 1), prefixes);
+      List<Integer> prefix = prefixes.remove(prefixes.size() - 1);
+      Run suspect = execute(actors, prefix, prefixes, false);
       judgments.add(
           oracle.judge(
               new Experiment(
@@ -132,9 +136,16 @@ final class ModelScenario {
                   ordered ? actors : List.of(),
                   suspect,
                   usages,
-                  List.of())));
+                  List.of(),
+                  Stream.concat(repetitions.stream(), Stream.of(repeatRun(suspect, prefix)))
+                      .toList())));
     }
     return judgments;
+  }
+
+  private Repetition repeatRun(Run original, List<Integer> prefix) {
+    return new Repetition(
+        original, execute(original.actorOrder(), prefix, new ArrayList<>(), true), false);
   }
 
   private static Stream<List<Integer>> streamOrders(List<Integer> prefix, List<Integer> actors) {
@@ -149,7 +160,11 @@ final class ModelScenario {
    * Follows {@code prefix}, then runs serially, adding each choice not taken to {@code
    * alternatives}.
    */
-  private Run execute(List<Integer> order, List<Integer> prefix, List<List<Integer>> alternatives) {
+  private Run execute(
+      List<Integer> order,
+      List<Integer> prefix,
+      List<List<Integer>> alternatives,
+      boolean perturbed) {
     ModelStore store = new ModelStore();
     seed.forEach(
         (key, value) -> {
@@ -162,7 +177,7 @@ final class ModelScenario {
     List<RunStep> steps = new ArrayList<>();
     List<ModelClient> clients =
         IntStream.range(0, requests.size())
-            .mapToObj(actor -> new ModelClient(actor, requests.get(actor), store, steps))
+            .mapToObj(actor -> new ModelClient(actor, requests.get(actor), store, steps, perturbed))
             .toList();
     List<Integer> schedule = new ArrayList<>(prefix);
     prefix.forEach(actor -> clients.get(actor).runStep());

@@ -65,7 +65,7 @@ final class TestbedFixture {
 
   void beginNextRun(Trace... recordedTraces) {
     testbed.endRun();
-    testbed.beginRun(List.of(recordedTraces));
+    testbed.beginRun(List.of(recordedTraces), false);
   }
 
   void injectRequest(Origin origin, long traceId, String uri) {

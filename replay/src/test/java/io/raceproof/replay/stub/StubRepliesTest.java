@@ -9,6 +9,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class StubRepliesTest {
@@ -32,6 +33,25 @@ class StubRepliesTest {
   @Test
   void borrowsReplyToEquivalentCall() {
     assertThat(findReply("sku=8")).contains(new StubReplies.Reply(secondCall, true));
+  }
+
+  @Test
+  void ignoresOnlyIdsThatProductionNeverSaw() {
+    TraceBuilder trace = createQuote(1, "sku=sku-1007&nonce=Zk3-9xQ");
+    Event recorded = trace.getLastEvent();
+    ReplayPlan noncePlan =
+        TraceBuilder.planPair(
+            trace.addAccess(130, AccessType.WRITE, "price", 1),
+            createQuote(2, "sku=sku-1008").addAccess(131, AccessType.WRITE, "price", 2),
+            Declarations.NONE);
+    Function<String, Optional<StubReplies.Reply>> lookup =
+        query ->
+            StubReplies.findReply(
+                noncePlan, createQuote(1, query).getLastEvent(), Optional.of(recorded), Set.of());
+
+    assertThat(lookup.apply("sku=sku-1007&nonce=b7T_2mw"))
+        .contains(new StubReplies.Reply(recorded, false));
+    assertThat(lookup.apply("sku=sku-1008&nonce=b7T_2mw")).isEmpty();
   }
 
   @Test

@@ -1,0 +1,122 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.replay.oracle.HarmOracle;
+import io.raceproof.replay.oracle.Judgment;
+import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Repetition;
+import io.raceproof.replay.run.Run;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.schedule.PathProbe;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.schedule.Schedule;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One plan's solo and serial runs, and the judgment of suspect runs against them. Not thread-safe.
+ */
+final class ReferenceRuns {
+  private final RunContext context;
+  private final Runner runner;
+  private final HarmOracle oracle;
+  private final Exploration.Options options;
+  private final StoreState seedState;
+  private final Map<List<Integer>, RunResult> resultsByOrder = new LinkedHashMap<>();
+  private final List<Repetition> repetitions = new ArrayList<>();
+  private @Nullable List<String> pathParameters;
+  private boolean referencesRepeated;
+
+  ReferenceRuns(RunContext context, Runner runner, HarmOracle oracle, Exploration.Options options)
+      throws IOException {
+    this.context = context;
+    this.runner = runner;
+    this.oracle = oracle;
+    this.options = options;
+    context.seed().resetStores();
+    seedState = context.stores().snapshotState();
+  }
+
+  /** Runs the actors of {@code order} one after the other. The solo runs must come first. */
+  RunResult addRun(List<Integer> order) throws IOException {
+    RunResult result = runner.execute(Schedule.ofReference(order));
+    resultsByOrder.put(order, result);
+    return result;
+  }
+
+  RunResult getResult(List<Integer> order) {
+    return Objects.requireNonNull(resultsByOrder.get(order));
+  }
+
+  Stream<RunStep> streamSteps() {
+    return resultsByOrder.values().stream().flatMap(result -> result.run().steps().stream());
+  }
+
+  /** Lists the runs in which all actors take part. */
+  List<RunResult> listSerialResults() {
+    return resultsByOrder.values().stream()
+        .filter(result -> result.run().actorOrder().size() == context.plan().actors().size())
+        .toList();
+  }
+
+  /**
+   * Throws {@link Runner.StateLeakException} if warm processes end {@code order} differently the
+   * second time.
+   */
+  void checkRepeatable(List<Integer> order) throws IOException {
+    if (!options.freshProcesses()
+        && !oracle.haveEqualOutcomes(
+            seedState, getResult(order).run(), runner.execute(Schedule.ofReference(order)).run())) {
+      throw new Runner.StateLeakException();
+    }
+  }
+
+  /** Makes later judgments ignore what differs between {@code original} and {@code perturbed}. */
+  void addRepetition(RunResult original, Run perturbed) {
+    repetitions.add(new Repetition(original.run(), perturbed, options.freshProcesses()));
+  }
+
+  /** Adds a perturbed repetition of each reference run, unless that is done. */
+  void repeatRuns() throws IOException {
+    if (!referencesRepeated) {
+      referencesRepeated = true;
+      for (RunResult original : resultsByOrder.values()) {
+        runner
+            .executePerturbed(Schedule.ofReference(original.run().actorOrder()))
+            .ifPresent(perturbed -> addRepetition(original, perturbed));
+      }
+    }
+  }
+
+  Judgment judgeRun(RunResult suspect) throws IOException {
+    Judgment judgment = oracle.judge(createExperiment(suspect));
+    if (pathParameters == null
+        && (!(judgment instanceof Judgment.Harmless) || !context.plan().issueOrder().isEmpty())) {
+      pathParameters = PathProbe.findParameters(context);
+      return judgeRun(suspect);
+    }
+    StepText.logJudgment(judgment);
+    return judgment;
+  }
+
+  Experiment createExperiment(RunResult suspect) {
+    List<Run> runs = resultsByOrder.values().stream().map(RunResult::run).toList();
+    int actorCount = context.plan().actors().size();
+    return new Experiment(
+        seedState,
+        runs.subList(0, actorCount),
+        runs.subList(actorCount, runs.size()),
+        context.plan().issueOrder(),
+        suspect.run(),
+        options.patternUsages(),
+        Objects.requireNonNullElse(pathParameters, List.of()),
+        List.copyOf(repetitions));
+  }
+}
