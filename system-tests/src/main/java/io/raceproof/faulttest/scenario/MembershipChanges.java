@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Adds, drains and removes collectors by the steps of docs/operations.md. Each method returns
@@ -45,14 +46,19 @@ record MembershipChanges(TestCluster cluster, Recorder recorder, CopyCounter cop
         task -> new Thread(task, "drain").start());
   }
 
-  /** As soon as the drain ends, counts the other collectors' copies of the batches before it. */
+  /**
+   * As soon as the drain ends, counts the other collectors' copies of the latest batches before its
+   * start and its end.
+   */
   private boolean drainCollector(NodeProcess node) throws IOException {
-    List<Recorder.Acknowledgement> acknowledgements = recorder.listRecentAcknowledgements();
+    List<Recorder.Acknowledgement> earlier = recorder.listRecentAcknowledgements();
     if (!cluster.runNodesCommand("drain", node)) {
       return false;
     }
     copies.countCopies(
-        acknowledgements,
+        Stream.concat(earlier.stream(), recorder.listRecentAcknowledgements().stream())
+            .distinct()
+            .toList(),
         cluster.getCollectors().stream().filter(other -> !other.equals(node)).toList());
     return true;
   }
