@@ -61,3 +61,24 @@ Seed 25 then made a **false report**: "last order" per user and per shop, under 
 request parameter, and two empty sets of parameters compared equal. Copies must now share a non-empty set of ids, digests included.
 
 `blind-flows.md` has the rules that unseen code added.
+
+## Styles of one flow
+
+Nine flows were each combined with 30 styles of encoding, logging and answering: 150 bugs and 120 correct flows, model-labelled and
+written with sight of the rules. The first score was 121 bugs and **16 false reports**.
+
+| Failure | Count | Principle |
+|---|---|---|
+| A repeated request whose timestamp lies in a gzip or binary value, or that notes its last outcome | 6 false | One request sent twice is harmless if it leaves what it leaves alone |
+| The same, storing its `X-Request-Id` in the record, an audit key or a sorted set | 6 false | A correlation id is as arbitrary as a generated one |
+| A sum of durations for each order | 2 false | An amount that changes with the clock is a metric |
+| Two buyers write back the last unit, and nothing else is stored | 23 missed | See below |
+| A double booking refused by a numeric code, an error array or a redirect | 4 missed | Short numbers and the `Location` header tell a refusal too |
+
+A stock of 1 written back as 0 looks exactly like a flag cleared twice. Guessing from the request (does it hold the difference?) fails
+on "buy one" and on "set status 1". The sandbox now alters the seed so that the number suffices for both, and runs them serially: a
+quantity ends at its original value, and a flag does not. The altered run only classifies the number; the report shows the real seed.
+
+Left as they are: a double booking by `GET`, which looks like a cache fill, and one whose refusal answers exactly like a success. Two
+flows labelled correct are still reported, and the labels are doubtful: a rename that loses one increment of a version number, and a
+rename that also stores the new name in a second key.

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 final class Comparison {
   private final Experiment experiment;
   private final Inputs inputs;
+  private final Function<Run, MaskedRun> masking;
   private final MaskedRun seed;
   private final MaskedRun suspect;
   private final Map<List<Integer>, MaskedRun> referencesByOrder = new LinkedHashMap<>();
@@ -26,18 +28,17 @@ final class Comparison {
 
   Comparison(Experiment experiment, Declarations declarations) {
     this.experiment = experiment;
-    inputs = new Inputs(experiment.seed(), experiment.suspect(), experiment.pathParameters());
+    inputs =
+        new Inputs(experiment.seed(), experiment.suspect(), experiment.probes().pathParameters());
     List<Run> runs =
         new ArrayList<>(
             List.of(experiment.suspect(), new Run(List.of(), List.of(), experiment.seed())));
     runs.addAll(experiment.soloRuns());
     runs.addAll(experiment.serialRuns());
-    List<MaskedRun> maskedRuns =
-        runs.stream()
-            .map(
-                MaskedRun.createFactory(
-                    runs, inputs, declarations, new NoiseMask(experiment.repetitions())))
-            .toList();
+    masking =
+        MaskedRun.createFactory(
+            runs, inputs, declarations, new NoiseMask(experiment.probes().repetitions()));
+    List<MaskedRun> maskedRuns = runs.stream().map(masking).toList();
     suspect = maskedRuns.get(0);
     seed = maskedRuns.get(1);
     maskedRuns.stream().skip(1).forEach(run -> referencesByOrder.put(run.actorOrder(), run));
@@ -72,6 +73,44 @@ final class Comparison {
 
   Optional<MaskedRun> findRun(List<Integer> actorOrder) {
     return Optional.ofNullable(referencesByOrder.get(actorOrder));
+  }
+
+  List<MaskedRun> listQuantityRuns() {
+    return experiment.probes().quantityRuns().stream().map(masking).toList();
+  }
+
+  /**
+   * Whether the actors are one request sent twice, and leave what it leaves alone. A serial run
+   * that skips the second differs at most in whose stamps it keeps, and in its note of the refusal.
+   */
+  boolean isIdempotentRepeat() {
+    return inputs.areRequestsEqual()
+        && listNovelCells().stream().allMatch(this::isUnreadNote)
+        && suspect.actorOrder().stream()
+            .anyMatch(
+                actor ->
+                    findRun(List.of(actor))
+                        .filter(
+                            solo -> streamBusinessDifferences(suspect, solo).findAny().isEmpty())
+                        .filter(
+                            solo ->
+                                listSerialRuns().stream()
+                                    .anyMatch(
+                                        serial ->
+                                            !awareness
+                                                .getBehavior(serial, actor)
+                                                .actions()
+                                                .containsAll(
+                                                    awareness.getBehavior(solo, actor).actions())))
+                        .isPresent());
+  }
+
+  private boolean isUnreadNote(Cell cell) {
+    return !cell.counted()
+        && !Text.containsDigit(suspect.cells().getValue(cell))
+        && suspect
+            .streamAccesses()
+            .noneMatch(read -> read.isPlainRead() && suspect.coversCell(read, cell));
   }
 
   /** Returns the serial runs of all actors. */

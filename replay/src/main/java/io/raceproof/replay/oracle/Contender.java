@@ -31,7 +31,9 @@ record Contender(
     Behavior following = awareness.getBehavior(after, actor);
     boolean promisedSuccess =
         !awareness.wasRefused(actor)
-            && !leading.responseClasses().equals(following.responseClasses())
+            && (!leading.responseClasses().equals(following.responseClasses())
+                || !listCodes(comparison, baseline, actor)
+                    .equals(listCodes(comparison, after, actor)))
             && !following.actions().containsAll(leading.actions())
             && baseline.answersMutation(actor);
     return Optional.of(
@@ -43,6 +45,13 @@ record Contender(
             following,
             comparison.listGains(actor, other),
             promisedSuccess));
+  }
+
+  private static List<String> listCodes(Comparison comparison, MaskedRun run, int actor) {
+    return run.listAnswers(actor).stream()
+        .flatMap(answer -> Responses.streamCodes(answer, run.mask()))
+        .filter(token -> token.matches("[01]") || !comparison.inputs().isRequestToken(token))
+        .toList();
   }
 
   boolean hasGain() {

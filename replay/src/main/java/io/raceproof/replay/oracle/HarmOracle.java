@@ -4,6 +4,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Probes;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.StoreState;
 import java.util.ArrayList;
@@ -21,11 +22,16 @@ public final class HarmOracle {
   /** In order of precedence, for a run that shows several harms. */
   private final List<HarmRule> rules = new ArrayList<>();
 
+  /** The rules that apply to {@link Comparison#isIdempotentRepeat a repeated request}. */
+  private final List<HarmRule> repeatRules = new ArrayList<>();
+
   public HarmOracle(Declarations declarations) {
     this.declarations = declarations;
     rules.add(new DuplicateEffectRule());
     invariants = declarations.invariants().stream().map(InvariantEvaluator::new).toList();
     invariants.stream().map(InvariantRule::new).forEach(rules::add);
+    repeatRules.addAll(rules);
+    repeatRules.addAll(List.of(new OrderViolationRule(), new LastQuantityRule()));
     rules.addAll(
         List.of(
             new DivergedCopyRule(),
@@ -34,7 +40,8 @@ public final class HarmOracle {
             new IgnoredConflictRule(),
             new SharedScratchKeyRule(),
             new StaleCheckRule(),
-            new OrderViolationRule()));
+            new OrderViolationRule(),
+            new LastQuantityRule()));
   }
 
   public Judgment judge(Experiment experiment) {
@@ -44,8 +51,14 @@ public final class HarmOracle {
           "The requests cannot run one after the other, so there is no reference outcome",
           "none: the requests wait for each other by design");
     }
-    return HarmRule.selectMostSevere(rules.stream().map(rule -> rule.evaluate(comparison)))
+    List<HarmRule> applicable = comparison.isIdempotentRepeat() ? repeatRules : rules;
+    return HarmRule.selectMostSevere(applicable.stream().map(rule -> rule.evaluate(comparison)))
         .orElseGet(() -> judgeDifference(comparison));
+  }
+
+  /** Lists the altered seed entries whose {@link Probes#quantityRuns} may change the judgment. */
+  public List<StoreState.Entry> listQuantityProbes(Experiment experiment) {
+    return LastQuantityRule.listProbes(new Comparison(experiment, declarations));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.kafka.KafkaOperation;
 import io.raceproof.protocol.rabbitmq.RabbitOperation;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +42,17 @@ final class Inputs {
           "upgrade",
           "user-agent");
 
+  /**
+   * The conventional headers that identify a transmission, and say nothing about what it asks for.
+   */
+  private static final Pattern CORRELATION_HEADER =
+      Pattern.compile(
+          "(x-)?(amzn-)?(request|correlation|trace)-?id|x-b3-\\w+id|b3|traceparent|uber-trace-id");
+
+  private static final int MIN_CORRELATION_ID_LENGTH = 4;
+
+  private final Set<String> correlationIds = new HashSet<>();
+  private final List<List<String>> requests = new ArrayList<>();
   private final Set<String> requestTokens = new HashSet<>();
   private final Set<String> repeatedValues = new HashSet<>();
   private final Set<String> storedTokens = new HashSet<>();
@@ -56,11 +69,35 @@ final class Inputs {
         continue;
       }
       if (event.operation().protocol() != Protocol.HTTP) {
-        streamMessageValues(event).flatMap(Text::splitTokens).forEach(requestTokens::add);
+        List<String> values = streamMessageValues(event).toList();
+        values.stream().flatMap(Text::splitTokens).forEach(requestTokens::add);
+        if (step.execution() == RunStep.Execution.INJECTED) {
+          requests.add(Stream.concat(Stream.of(event.site().endpoint()), values.stream()).toList());
+        }
       } else if (step.execution() == RunStep.Execution.INJECTED) {
         addRequest(RecordedRequest.decode(event.operation().request()), pathParameters);
       }
     }
+  }
+
+  /** Whether the actors start from equal requests or messages, apart from correlation ids. */
+  boolean areRequestsEqual() {
+    return requests.size() > 1 && Set.copyOf(requests).size() == 1;
+  }
+
+  /**
+   * Replaces the requests' correlation ids, which are as arbitrary as ids that a service generates.
+   */
+  String maskCorrelationIds(String text) {
+    String result = text;
+    for (String id : correlationIds) {
+      if (result.contains(id)) {
+        result =
+            result.replaceAll(
+                "(?<![A-Za-z0-9])" + Pattern.quote(id) + "(?![A-Za-z0-9])", ValueMask.ID);
+      }
+    }
+    return result;
   }
 
   /** Whether {@code token} is part of a request's parameters, as opposed to its route. */
@@ -166,9 +203,21 @@ final class Inputs {
         repeatedValues.add(value);
       }
     }
-    request.headers().stream()
-        .filter(header -> !TRANSPORT_HEADERS.contains(header.name()))
-        .forEach(header -> distinctValues.add(header.value()));
+    List<String> content =
+        new ArrayList<>(
+            List.of(request.method(), request.uri(), Text.decodeBytes(request.body().content())));
+    for (HttpHeader header : request.headers()) {
+      if (CORRELATION_HEADER.matcher(header.name()).matches()) {
+        if (header.value().length() >= MIN_CORRELATION_ID_LENGTH
+            && !values.contains(header.value())) {
+          correlationIds.add(header.value());
+        }
+      } else if (!TRANSPORT_HEADERS.contains(header.name())) {
+        distinctValues.add(header.value());
+        content.add(header.value());
+      }
+    }
+    requests.add(content);
     distinctValues.stream().flatMap(Text::splitTokens).forEach(requestTokens::add);
   }
 }

@@ -153,7 +153,7 @@ final class KeyRoles {
 
   private boolean isAddition(Resource key, RunAccess write) {
     if (write.access.getType() == AccessType.INCREMENT) {
-      return isMetric(key, write.access.access());
+      return isMetric(key, write.access.access()) || addsDuration(write);
     }
     if (write.run.startsReplacement(write.access)) {
       return false;
@@ -165,6 +165,12 @@ final class KeyRoles {
                 .anyMatch(
                     each -> each.access.getType() == AccessType.APPEND || isDelivery(each.access));
     return write.access.getType() == AccessType.APPEND || queueOrLog || isAnonymousRecord(write);
+  }
+
+  /** Whether code that times itself added an amount that changes with the clock. */
+  private static boolean addsDuration(RunAccess increment) {
+    return increment.run.measuresDuration(increment.access.getActor())
+        && increment.run.maskCommand(increment.access).strip().endsWith(ValueMask.ID);
   }
 
   private static boolean isDelivery(StepAccess access) {

@@ -140,18 +140,22 @@ final class MaskedRun {
         .anyMatch(answer -> !Responses.hasSafeMethod(RecordedRequest.decode(answer.request())));
   }
 
-  /** Whether one method of the actor read a clock twice, as code that measures a duration does. */
+  /** Whether the actor read the monotonic clock twice, or the wall clock twice in one method. */
   boolean measuresDuration(int actor) {
-    List<Integer> callers =
+    List<ConsumedValue> values =
         ValueMask.streamConsumedValues(
                 steps().stream().filter(step -> step.actorIndex() == actor).toList())
-            .filter(
-                value ->
-                    value.source() == ConsumedValue.Source.EPOCH_NANOS
-                        || value.source() == ConsumedValue.Source.MONOTONIC_NANOS)
+            .toList();
+    List<Integer> callers =
+        values.stream()
+            .filter(value -> value.source() == ConsumedValue.Source.EPOCH_NANOS)
             .map(ConsumedValue::callerHash)
             .toList();
-    return Set.copyOf(callers).size() < callers.size();
+    return Set.copyOf(callers).size() < callers.size()
+        || values.stream()
+                .filter(value -> value.source() == ConsumedValue.Source.MONOTONIC_NANOS)
+                .count()
+            > 1;
   }
 
   Resource maskKey(StepAccess access) {

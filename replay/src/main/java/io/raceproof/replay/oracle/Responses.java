@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reduces responses to what tells success from refusal, since many services refuse with status 200.
@@ -50,6 +52,23 @@ final class Responses {
                       .orElseGet(() -> selectWords(body, mask));
             })
         .orElseGet(() -> operation.completion().name());
+  }
+
+  /**
+   * Returns the words and short numbers of the body and the redirection, any of which may be an
+   * error code.
+   */
+  static Stream<String> streamCodes(Operation operation, ValueMask mask) {
+    return decodeResponse(operation).stream()
+        .flatMap(
+            response ->
+                Stream.of(
+                    Text.decodeBytes(response.body().content()),
+                    HttpHeader.findValue(response.headers(), "location").orElse("")))
+        .map(mask::maskText)
+        .flatMap(Text::splitTokens)
+        .filter(token -> token.matches("\\d{1,6}|\\D+"))
+        .sorted();
   }
 
   private static String classifyNode(JsonNode node, ValueMask mask) {

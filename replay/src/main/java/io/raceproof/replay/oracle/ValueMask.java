@@ -93,7 +93,8 @@ final class ValueMask {
 
   /** Masks {@code text}, which is stored under {@code name}. */
   String maskValue(String name, String text) {
-    Matcher matcher = MASKABLE.matcher(noise.maskValue(name, text, inputs));
+    Matcher matcher =
+        MASKABLE.matcher(noise.maskValue(name, inputs.maskCorrelationIds(text), inputs));
     return matcher.replaceAll(match -> Matcher.quoteReplacement(maskToken(matcher)));
   }
 

@@ -160,7 +160,7 @@ final class Exploration {
       runner.checkFidelity();
     }
     requireHarm(runner.execute(schedule), diagnosis);
-    Optional<Run> perturbed = runner.executePerturbed(schedule);
+    Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation());
     RunResult third = runner.executeForReport(schedule, needsRestart());
     requireHarm(third, diagnosis);
 

@@ -3,6 +3,7 @@ package io.raceproof.replay.proof;
 import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Probes;
 import io.raceproof.replay.run.Repetition;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
@@ -13,10 +14,12 @@ import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ final class ReferenceRuns {
   private final StoreState seedState;
   private final Map<List<Integer>, RunResult> resultsByOrder = new LinkedHashMap<>();
   private final List<Repetition> repetitions = new ArrayList<>();
+  private final Set<StoreState.Entry> probedEntries = new HashSet<>();
+  private final List<Run> quantityRuns = new ArrayList<>();
   private @Nullable List<String> pathParameters;
   private boolean referencesRepeated;
 
@@ -89,7 +94,7 @@ final class ReferenceRuns {
       referencesRepeated = true;
       for (RunResult original : resultsByOrder.values()) {
         runner
-            .executePerturbed(Schedule.ofReference(original.run().actorOrder()))
+            .executeProbe(Schedule.ofReference(original.run().actorOrder()).withPerturbation())
             .ifPresent(perturbed -> addRepetition(original, perturbed));
       }
     }
@@ -102,8 +107,24 @@ final class ReferenceRuns {
       pathParameters = PathProbe.findParameters(context);
       return judgeRun(suspect);
     }
+    if (!(judgment instanceof Judgment.Harmful) && probeQuantities(suspect)) {
+      return judgeRun(suspect);
+    }
     StepText.logJudgment(judgment);
     return judgment;
+  }
+
+  /** Returns whether it has added a run. */
+  private boolean probeQuantities(RunResult suspect) throws IOException {
+    int runCount = quantityRuns.size();
+    for (StoreState.Entry entry : oracle.listQuantityProbes(createExperiment(suspect))) {
+      if (probedEntries.add(entry)) {
+        runner
+            .executeProbe(Schedule.ofReference(context.plan().listActors()).withAlteredEntry(entry))
+            .ifPresent(quantityRuns::add);
+      }
+    }
+    return quantityRuns.size() > runCount;
   }
 
   Experiment createExperiment(RunResult suspect) {
@@ -116,7 +137,9 @@ final class ReferenceRuns {
         context.plan().issueOrder(),
         suspect.run(),
         options.patternUsages(),
-        Objects.requireNonNullElse(pathParameters, List.of()),
-        List.copyOf(repetitions));
+        new Probes(
+            Objects.requireNonNullElse(pathParameters, List.of()),
+            List.copyOf(repetitions),
+            List.copyOf(quantityRuns)));
   }
 }

@@ -47,12 +47,12 @@ final class Runner {
   }
 
   /**
-   * Repeats {@code schedule} on the running processes with other clock and random values, if the
-   * recording allows it.
+   * Performs a run on altered inputs, unless the recording cannot serve it. A perturbed one keeps
+   * the running processes.
    */
-  Optional<Run> executePerturbed(Schedule schedule) throws IOException {
+  Optional<Run> executeProbe(Schedule schedule) throws IOException {
     try {
-      return Optional.of(execute(schedule.withPerturbation(), false, false).run());
+      return Optional.of(execute(schedule, freshProcesses && !schedule.perturbed(), false).run());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Optional.empty();

@@ -16,8 +16,6 @@ import java.util.List;
  * @param suspect a run that production could perform. It may be serial if it reverses {@code
  *     issueOrder} or an invariant uses {@code previous}
  * @param patternUsages how the fleet uses the key patterns of the candidate's traces
- * @param pathParameters the words in the requests' paths that are parameters, not parts of a route
- * @param repetitions of some of the runs, to reveal noise
  */
 public record Experiment(
     StoreState seed,
@@ -26,5 +24,4 @@ public record Experiment(
     List<Integer> issueOrder,
     Run suspect,
     List<PatternUsage> patternUsages,
-    List<String> pathParameters,
-    List<Repetition> repetitions) {}
+    Probes probes) {}

@@ -1,6 +1,7 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.replay.plan.OutsideOrder;
+import io.raceproof.replay.run.StoreState;
 import java.util.List;
 
 /**
@@ -9,15 +10,24 @@ import java.util.List;
  *
  * @param actorOrder the actors that take part
  * @param perturbed whether the actors consume altered clock readings and random values
+ * @param alteredEntries replace the seed's entries
  */
 public record Schedule(
-    Mode mode, List<Segment> segments, List<Integer> actorOrder, boolean perturbed) {
+    Mode mode,
+    List<Segment> segments,
+    List<Integer> actorOrder,
+    boolean perturbed,
+    List<StoreState.Entry> alteredEntries) {
   public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
-    this(mode, segments, actorOrder, false);
+    this(mode, segments, actorOrder, false, List.of());
   }
 
   public Schedule withPerturbation() {
-    return new Schedule(mode, segments, actorOrder, true);
+    return new Schedule(mode, segments, actorOrder, true, alteredEntries);
+  }
+
+  public Schedule withAlteredEntry(StoreState.Entry entry) {
+    return new Schedule(mode, segments, actorOrder, perturbed, List.of(entry));
   }
 
   public static Schedule ofReference(List<Integer> actorOrder) {

@@ -22,6 +22,9 @@ public final class Scheduler {
   public static RunResult executeSchedule(
       RunContext context, Schedule schedule, boolean captureStates) throws IOException {
     context.seed().resetStores();
+    for (StoreState.Entry entry : schedule.alteredEntries()) {
+      context.stores().replaceEntry(entry);
+    }
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbed());
     try {
       RunLog log = new RunLog(context.plan().actors());

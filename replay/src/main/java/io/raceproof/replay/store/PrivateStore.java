@@ -41,6 +41,9 @@ public interface PrivateStore extends Closeable {
 
   List<StoreState.Entry> snapshotEntries() throws IOException;
 
+  /** Replaces the string or hash of {@code entry}, if this server holds it. */
+  default void replaceEntry(StoreState.Entry entry) throws IOException {}
+
   /** Expires {@code key}; returns false unless this server holds it with a time to live. */
   default boolean fireExpiry(Resource key) throws IOException {
     return false;

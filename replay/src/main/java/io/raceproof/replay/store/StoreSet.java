@@ -116,6 +116,13 @@ public final class StoreSet implements Closeable {
     return new StoreState(entries);
   }
 
+  /** As {@link PrivateStore#replaceEntry}, on whichever server holds the key. */
+  public synchronized void replaceEntry(StoreState.Entry entry) throws IOException {
+    for (PrivateStore store : stores.values()) {
+      store.replaceEntry(entry);
+    }
+  }
+
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
     for (PrivateStore store : stores.values()) {

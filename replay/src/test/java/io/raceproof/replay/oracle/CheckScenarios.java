@@ -70,6 +70,12 @@ final class CheckScenarios {
               client.increment("order:o71#revision", 1);
             }),
         withPayments(
+            createTwin("audit record under the request id"),
+            client -> client.set("audit:" + client.getRequestId(), "paid")),
+        withPayments(
+            createTwin("sum of durations for each order"),
+            client -> client.increment("stats:o71#millis", client.measureMillis())),
+        withPayments(
             createBug("double credit", Harm.STALE_CHECK),
             client -> client.increment("balance:o71", 25)),
         withPayments(

@@ -21,7 +21,8 @@ class HarmOracleTest {
             CheckScenarios.streamEffects(),
             CheckScenarios.streamChecks(),
             OrderScenarios.streamAll(),
-            NoiseScenarios.streamAll())
+            NoiseScenarios.streamAll(),
+            RepeatScenarios.streamAll())
         .flatMap(Function.identity());
   }
 

@@ -70,7 +70,12 @@ final class ModelClient {
       String body = request.handler().apply(this);
       addStep(
           EventKind.ENTRY,
-          createExchange(":80", request.uri(), List.of(), "", body),
+          createExchange(
+              ":80",
+              request.uri(),
+              List.of(new HttpHeader("x-request-id", getRequestId())),
+              "",
+              body),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;
@@ -89,6 +94,10 @@ final class ModelClient {
     return new SplittableRandom(2L * actor + (perturbed ? 1 : 0));
   }
 
+  String getRequestId() {
+    return "req-70" + actor;
+  }
+
   long measureMillis() {
     return Long.parseLong(
         replayOrRun(
@@ -104,7 +113,7 @@ final class ModelClient {
                       Completion.REPLIED),
                   List.of(),
                   RunStep.Execution.LIVE);
-              return Integer.toString(10 + 8 * actor);
+              return Integer.toString((perturbed ? 11 : 10) + 8 * actor);
             }));
   }
 

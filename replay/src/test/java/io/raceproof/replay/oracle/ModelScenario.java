@@ -9,9 +9,12 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.run.Experiment;
+import io.raceproof.replay.run.Probes;
 import io.raceproof.replay.run.Repetition;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.run.StoreState;
+import io.raceproof.replay.run.StoredValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -127,8 +130,10 @@ final class ModelScenario {
     while (!prefixes.isEmpty()) {
       List<Integer> prefix = prefixes.remove(prefixes.size() - 1);
       Run suspect = execute(actors, prefix, prefixes, false);
-      judgments.add(
-          oracle.judge(
+      List<Repetition> allRepetitions =
+          Stream.concat(repetitions.stream(), Stream.of(repeatRun(suspect, prefix))).toList();
+      Function<List<Run>, Experiment> experiments =
+          quantityRuns ->
               new Experiment(
                   references.get(0).finalState(),
                   soloRuns,
@@ -136,11 +141,27 @@ final class ModelScenario {
                   ordered ? actors : List.of(),
                   suspect,
                   usages,
-                  List.of(),
-                  Stream.concat(repetitions.stream(), Stream.of(repeatRun(suspect, prefix)))
+                  new Probes(List.of(), allRepetitions, quantityRuns));
+      judgments.add(
+          oracle.judge(
+              experiments.apply(
+                  oracle.listQuantityProbes(experiments.apply(List.of())).stream()
+                      .map(entry -> executeWithEntry(actors, entry))
                       .toList())));
     }
     return judgments;
+  }
+
+  private Run executeWithEntry(List<Integer> actors, StoreState.Entry entry) {
+    ModelScenario altered = createTwin(name);
+    altered.requests.addAll(requests);
+    altered.seed.putAll(seed);
+    for (StoredValue.Element element : entry.value().elements()) {
+      altered.withValue(
+          entry.key().key() + (element.name().isEmpty() ? "" : "#" + element.name().toUtf8()),
+          element.value().toUtf8());
+    }
+    return altered.execute(actors, List.of(), new ArrayList<>(), false);
   }
 
   private Repetition repeatRun(Run original, List<Integer> prefix) {

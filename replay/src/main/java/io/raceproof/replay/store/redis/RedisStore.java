@@ -183,6 +183,16 @@ final class RedisStore implements PrivateStore {
   }
 
   @Override
+  public void replaceEntry(StoreState.Entry entry) throws IOException {
+    for (DatabaseKey key : server.listKeys()) {
+      if (getResource(key).equals(entry.key())) {
+        replaceContent(
+            key, new KeyContent(KeyContent.readFrom(server, key).type(), entry.value().elements()));
+      }
+    }
+  }
+
+  @Override
   public boolean fireExpiry(Resource resource) throws IOException {
     for (DatabaseKey key : server.listKeys()) {
       if (getResource(key).equals(resource.withoutField())
