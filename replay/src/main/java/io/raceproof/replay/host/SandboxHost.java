@@ -112,6 +112,11 @@ public final class SandboxHost {
       } catch (UncheckedIOException e) {
         return new Verdict.Inconclusive(
             "a private store failed: " + e.getMessage(), "run `raceproof doctor`");
+      } catch (RuntimeException e) {
+        // The next job ends an open run, so the warm processes can stay.
+        LoggerFactory.getLogger(SandboxHost.class).error("the replay engine failed", e);
+        return new Verdict.Inconclusive(
+            "the replay engine failed: " + e, "see the sandbox worker's standard error");
       }
     }
     return new Verdict.Inconclusive(

@@ -82,6 +82,15 @@ public final class TraceBuilder {
         List.of());
   }
 
+  /** Adds a call whose request cannot be decoded. */
+  public TraceBuilder addMalformedCall(long micros) {
+    return addEvent(
+        EventKind.CALL,
+        new Position(traceId, clock.nextLabel(), startMicros, micros, micros),
+        new Operation(Protocol.HTTP, "outside:80", Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
+        List.of());
+  }
+
   public Trace build() {
     return new Trace(traceId, events);
   }
@@ -89,6 +98,12 @@ public final class TraceBuilder {
   /** Plans the replay of two traces whose last events conflict. */
   public static ReplayPlan planPair(
       TraceBuilder first, TraceBuilder second, Declarations declarations) {
+    return new Planner(createCandidate(first, second), declarations, service -> true)
+        .planPair()
+        .orElseThrow();
+  }
+
+  public static Candidate createCandidate(TraceBuilder first, TraceBuilder second) {
     Witness witness =
         new Witness(
             Signature.of(0, 0, 0),
@@ -100,12 +115,7 @@ public final class TraceBuilder {
             List.of(),
             0,
             0);
-    return new Planner(
-            new Candidate(witness, List.of(first.build(), second.build()), List.of(), List.of()),
-            declarations,
-            service -> true)
-        .planPair()
-        .orElseThrow();
+    return new Candidate(witness, List.of(first.build(), second.build()), List.of(), List.of());
   }
 
   public Event getLastEvent() {

@@ -8,9 +8,13 @@ import com.example.sandboxed.SampleService;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.JdkTools;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.isolation.ConfinedJvm;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.replay.sandbox.ProcessTrees;
 import io.raceproof.replay.sandbox.ServiceCheck;
 import java.io.IOException;
@@ -94,6 +98,26 @@ class SandboxIT {
         assertThat(sandbox.checkService("service", configuration).detail())
             .contains(version + " unset");
       }
+    }
+  }
+
+  @Test
+  void keepsItsWarmServicesAfterAMalformedCandidate() {
+    Configuration configuration = createSampleConfiguration(directory);
+    Candidate candidate =
+        TraceBuilder.createCandidate(
+            new TraceBuilder(1, 100, 140)
+                .addMalformedCall(110)
+                .addAccess(120, AccessType.WRITE, "stock", 1),
+            new TraceBuilder(2, 100, 140).addAccess(120, AccessType.WRITE, "stock", 2));
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
+      sandbox.checkService("service", configuration);
+
+      assertThat(sandbox.proveCandidate(candidate, configuration))
+          .isInstanceOfSatisfying(
+              Verdict.Inconclusive.class,
+              verdict -> assertThat(verdict.reason()).contains("the replay engine failed"));
+      assertThat(sandbox.getWarmServices()).containsExactly("service");
     }
   }
 
