@@ -49,8 +49,12 @@ outlasts the voter's whole restart on a lost disk. With three voters the quorum 
   a snapshot. The test had none: we had assumed that Ratis takes one at shutdown, and it does so only with automatic snapshots
   enabled. They are enabled now, and the transport clears the field that Ratis checks.
 - **`RaftNodeTest` hung once**, for four minutes, and left no thread dump. 41 further runs under CPU contention did not repeat
-  it, so the cause is unknown. The only waits without a timeout are in Ratis's shutdown. Closing a replica now drains peer
+  it, nor did 170 more with the changes below, so the cause is unknown. The only waits without a timeout are in Ratis's shutdown. Closing a replica now drains peer
   requests first, and fails after a minute with the stack of the stuck thread.
+- **A full disk left `raft-meta` empty**, and the controller never opened it again. Ratis's atomic write renames its temporary file
+  in `close`, also after a failed write. Term 0 is no repair: if every voter shares the disk, the next term would be below the log's.
+  The term is now set to the Unix time in milliseconds, which exceeds any earlier one. That needed a second change, because the
+  gate dropped a leader's requests below its term floor, so the leader never learned of the higher term. Ratis now answers them.
 - Two defaults, found by reading the source: Ratis shuts down for good after a process pause of 60 s, and a leader that
   lost its majority waits 10 s before it stands again.
 

@@ -41,6 +41,37 @@ An incomplete candidate never touches the backoff. An `Ordered` verdict ran noth
 literally, that would replay a publish and its consumer without end and at top priority, because every witness of that pair is
 ordered. After four in a row, the class gets its own backoff and the lowest priority.
 
+## A backlog of thousands of classes
+
+At 32 collectors and 5 million events/s, the queue filled, a two-core leader completed one job per second, and the log grew to
+111 GB. There were four causes.
+
+| Cause | Change |
+|---|---|
+| New anomalies were exempt from the limit on assemblies, and most generated classes are anomalous. Up to 256 per collector were granted, outlived their reservations and overflowed the queue | Every kind of offer has a quota |
+| A full queue failed the submission, so the collector resent the traces every 2 s and pinned its log | A submission fails only without a leader. The excess counts as `shed` |
+| The leader parsed, re-encoded and compressed each candidate, and did the reverse for each lease | Collectors compress and workers decompress |
+| Every collector repeated every class: classes times collectors offers per delay | The leader spaces all repeats at 2,000/s, by adding 0.5 ms to one shared schedule per refusal |
+
+| Rejected | Why |
+|---|---|
+| A short queue, with traces assembled only when a slot is free | A race that occurs once would expire with the log whenever the sandboxes were 75 s behind |
+| Candidates stored on collectors | It needs a second replicated store. Compressed and opaque, they were a small part of the leader's profile |
+| Batching Raft writes | Ratis already group-commits the collectors' concurrent submissions |
+| Displacing the oldest job from a full queue | Benign classes recur, so they would displace each other without end |
+
+An untested benign anomaly looks like an untested bug. Only their age differs. So a class has its own quota and the last eighth of
+the queue for 15 s after its first offer, and in a backlog every second lease takes the newest class.
+
+One machine with three collectors did not reproduce the failure: at 150,000 events/s the same generators gave 480 signatures, and the
+queue stayed near empty. `BacklogTest` builds the backlog directly. A guess that old witnesses pin the log for each other was not
+confirmed: `RetentionTest` passed before their expiry was made independent of the pins.
+
+With all four changes, in one run on the real machines, the queue peaked at 2,257 jobs, the single stand-in worker completed 40 per
+second, and the log levelled off at 55 GB. No change was measured by itself. That run showed one more fault. Starting a profiler
+stalled the leader, requests timed out and were repeated on new TLS connections, and threads waited up to 11 s for the state's
+monitor. It recovered after 25 s. Offers now wait in their own queue and are refused after a second, and collectors batch repeats for 500 ms.
+
 ## Leases
 
 Replicating leases would cost a Raft write per renewal. They live in the leader's memory instead. A new leader learns of running

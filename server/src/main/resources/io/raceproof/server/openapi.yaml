@@ -207,7 +207,7 @@ components:
             waiting: *count
             running: *count
             completed: *count
-            deferred: *count
+            deferred: {type: integer}
             shed: *count
             slots: *count
             oldest_waiting_seconds: *count

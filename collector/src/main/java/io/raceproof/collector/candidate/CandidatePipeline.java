@@ -36,6 +36,13 @@ public final class CandidatePipeline {
   private static final int MAX_OFFER_COUNT = 256;
   private static final int MAX_ASSEMBLY_COUNT = 256;
   private static final long RETRY_MICROS = 1_000_000;
+
+  /**
+   * Repeated offers are batched for this long, because each request costs the leader more than an
+   * offer does.
+   */
+  private static final long REPEAT_INTERVAL_MICROS = 500_000;
+
   private static final Set<Cause> PERMANENT_CAUSES =
       Set.of(Cause.GAP, Cause.EVICTED, Cause.INDETERMINATE_WRITE, Cause.UNRECORDED_WRITE);
 
@@ -49,6 +56,7 @@ public final class CandidatePipeline {
   private final CandidateAssembler assembler;
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
   private boolean offering;
+  private long nextRepeatMicros;
 
   public CandidatePipeline(
       Platform platform,
@@ -136,10 +144,14 @@ public final class CandidatePipeline {
                     .thenComparingLong(offer -> getQueue(offer.witness()).getNextOfferMicros()))
             .limit(capacity)
             .toList();
-    if (offers.isEmpty()) {
+    if (offers.isEmpty()
+        || (now < nextRepeatMicros
+            && offers.size() < capacity
+            && !getQueue(offers.get(0).witness()).isPinned())) {
       return;
     }
     offering = true;
+    nextRepeatMicros = now + REPEAT_INTERVAL_MICROS;
     worker.submitTask(
         () -> platform.sink().offerWitnesses(offers),
         decisions -> applyDecisions(offers, decisions),

@@ -12,16 +12,23 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Receives the collectors' offers and candidates. {@link OfferPolicy} decides on the offers. */
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
+  private static final long OFFER_TIMEOUT_MILLIS = 1000;
+
+  /** Lets one request of offers at a time compete with heartbeats for the state's monitor. */
+  private final Semaphore offerPermit = new Semaphore(1, /* fair= */ true);
 
   private final StateAccess access;
   private final NodeService nodes;
@@ -39,6 +46,27 @@ final class AdmissionService implements CandidateSink {
 
   @Override
   public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException {
+    try {
+      if (!offerPermit.tryAcquire(OFFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+        throw new IOException(
+            "the leader is overloaded; "
+                + offers.size()
+                + " offers waited "
+                + OFFER_TIMEOUT_MILLIS
+                + " ms");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted before deciding on offers");
+    }
+    try {
+      return decideOffers(offers);
+    } finally {
+      offerPermit.release();
+    }
+  }
+
+  private List<OfferDecision> decideOffers(List<WitnessOffer> offers) throws IOException {
     int slotCount = nodes.countSlots();
     return access.callLocked(
         state -> {

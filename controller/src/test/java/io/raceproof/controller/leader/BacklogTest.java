@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.OfferDecision;
@@ -13,6 +14,12 @@ import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +104,25 @@ class BacklogTest {
 
     assertThat(getQueue().waiting()).isEqualTo(128);
     assertThat(getQueue().deferred()).isEqualTo(2);
+  }
+
+  @Test
+  void stalledLeaderRefusesOffersInsteadOfQueueingThem()
+      throws InterruptedException, ExecutionException {
+    ExecutorService collectors = Executors.newCachedThreadPool();
+    try {
+      CompletionService<OfferDecision> replies = new ExecutorCompletionService<>(collectors);
+      synchronized (leader.state) {
+        for (WitnessOffer offer : offers.subList(0, 2)) {
+          var unused = replies.submit(() -> leader.offerWitness(offer.witness()));
+        }
+        assertThatThrownBy(replies.poll(1, TimeUnit.MINUTES)::get)
+            .hasMessageContaining("the leader is overloaded");
+      }
+      assertThat(replies.take().get().accepted()).isTrue();
+    } finally {
+      collectors.shutdownNow();
+    }
   }
 
   /** Offers every class once per second, and submits the accepted ones. No job completes. */
