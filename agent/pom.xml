@@ -43,6 +43,11 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>org.redisson</groupId>
+      <artifactId>redisson</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.tomcat.embed</groupId>
       <artifactId>tomcat-embed-core</artifactId>
       <version>11.0.29</version>
@@ -71,6 +76,12 @@
       <artifactId>okhttp</artifactId>
       <version>3.14.9</version>
       <scope>provided</scope>
+    </dependency>
+    <!-- Redisson 3 needs it. -->
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 
@@ -135,6 +146,21 @@
                   <groupId>io.lettuce</groupId>
                   <artifactId>lettuce-core</artifactId>
                   <version>6.3.2.RELEASE</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.redisson</groupId>
+                  <artifactId>redisson</artifactId>
+                  <version>3.10.7</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.redisson</groupId>
+                  <artifactId>redisson</artifactId>
+                  <version>3.11.6</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.redisson</groupId>
+                  <artifactId>redisson</artifactId>
+                  <version>3.17.7</version>
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/redis-clients</outputDirectory>

@@ -1,5 +1,6 @@
 package com.example.broker;
 
+import com.example.scenario.ScenarioServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class KafkaScenarios {
         startConsumer(topic, consumer -> consumer.subscribe(List.of(topic)));
       }
     }
-    ScenarioService.startServer(port, this::runScenario);
+    ScenarioServer.startServer(port, Runnable::run, this::runScenario);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

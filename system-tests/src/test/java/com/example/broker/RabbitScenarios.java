@@ -1,5 +1,6 @@
 package com.example.broker;
 
+import com.example.scenario.ScenarioServer;
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.Channel;
 import com.rabbitmq.client.Connection;
@@ -46,7 +47,7 @@ public final class RabbitScenarios {
         startConsumer(queue);
       }
     }
-    ScenarioService.startServer(port, this::runScenario);
+    ScenarioServer.startServer(port, Runnable::run, this::runScenario);
   }
 
   private void runScenario(String scenario, String key) throws Exception {

@@ -8,10 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import redis.clients.jedis.Jedis;
 
-/**
- * What the scenarios do on any broker. {@code POST /SCENARIO/ID} runs one on the Redis key {@code
- * SCENARIO:ID}.
- */
+/** What the scenarios do on any broker. */
 record ScenarioService(int redisPort) {
   /** Whether the scenario {@code spread} is fixed. */
   static final boolean FIXED = System.getenv("FIXED") != null;
@@ -21,27 +18,6 @@ record ScenarioService(int redisPort) {
 
   private static final List<String> INVOICE_SCENARIOS =
       List.of("premature", "retried", "transacted");
-
-  interface Publisher {
-    void runScenario(String scenario, String key) throws Exception;
-  }
-
-  static void startServer(int port, Publisher publisher) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            String[] path = exchange.getRequestURI().getPath().split("/", -1);
-            publisher.runScenario(path[1], path[1] + ":" + path[2]);
-            exchange.sendResponseHeaders(204, -1);
-          } catch (Exception e) {
-            throw new IOException(e);
-          }
-        });
-    server.start();
-  }
 
   static List<String> listValues(String scenario) {
     return INVOICE_SCENARIOS.contains(scenario)

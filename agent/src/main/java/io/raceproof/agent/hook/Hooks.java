@@ -38,6 +38,7 @@ public final class Hooks {
               "com.rabbitmq.client.impl.",
               "org.springframework.amqp.rabbit.listener.BlockingQueueConsumer"),
           Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
+          Hook.forLibrary("redisson", ROOT + "redisson", "org.redisson."),
           Hook.forLibrary("lettuce", ROOT + "lettuce", "io.lettuce.core.protocol."),
           Hook.forLibrary(
               "jdk-http-server",

@@ -1,5 +1,6 @@
 package io.raceproof.agent.replay;
 
+import java.util.Set;
 import io.raceproof.agent.weave.MethodRewriter;
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.agent.weave.Weaver;
@@ -25,9 +26,11 @@ final class TimedWaitRewriter implements ClassFileTransformer {
   private static final String REPLACEMENT_OWNER = Type.getInternalName(TimedWaits.class);
 
   private static final MethodRewriter SYNCHRONIZER_REWRITER =
-      (access, name, descriptor, output) -> new CallRedirector(output, true);
+      (access, name, descriptor, output) -> new CallRedirector(output, Set.of("nanoTime"));
+  private static final MethodRewriter LIBRARY_SYNCHRONIZER_REWRITER =
+      (access, name, descriptor, output) -> new CallRedirector(output, Set.of("nanoTime", "currentTimeMillis"));
   private static final MethodRewriter SLEEP_REWRITER =
-      (access, name, descriptor, output) -> new CallRedirector(output, false);
+      (access, name, descriptor, output) -> new CallRedirector(output, Set.of());
 
   /** Prefixes of class names. Every other timed wait in the package delegates to one of these. */
   private static final String[] SYNCHRONIZERS = {
@@ -44,6 +47,18 @@ final class TimedWaitRewriter implements ClassFileTransformer {
     "locks/AbstractQueued",
     "locks/StampedLock"
   };
+
+  /** Library classes that read a clock only to count down the timeout of a wait. */
+  private static final Set<String> LIBRARY_SYNCHRONIZERS =
+      Set.of(
+          "com/google/common/util/concurrent/AbstractFuture",
+          "com/google/common/util/concurrent/AbstractFutureState",
+          "com/google/common/util/concurrent/OverflowAvoidingLockSupport",
+          "org/redisson/RedissonCountDownLatch",
+          "org/redisson/RedissonFencedLock",
+          "org/redisson/RedissonLock",
+          "org/redisson/RedissonMultiLock",
+          "org/redisson/RedissonSemaphore");
 
   private final UnwatchedCounter unwatched;
 
@@ -75,33 +90,37 @@ final class TimedWaitRewriter implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (name == null
-        || !(loader == null ? isSynchronizer(name) : maySleepOrWait(loader, classFile))) {
+    MethodRewriter rewriter = name == null ? null : selectRewriter(loader, name, classFile);
+    if (rewriter == null) {
       return null;
     }
     try {
-      return MethodRewriter.rewriteClass(
-          new ClassReader(classFile), loader == null ? SYNCHRONIZER_REWRITER : SLEEP_REWRITER);
+      Weaver.checkAgentVisible(loader);
+      return MethodRewriter.rewriteClass(new ClassReader(classFile), rewriter);
+    } catch (ClassNotFoundException hiddenByLoader) {
+      return null;
     } catch (RuntimeException failure) {
       unwatched.reportHookFailure("timed-waits", "cannot rewrite " + name);
       return null;
     }
   }
 
-  private static boolean maySleepOrWait(ClassLoader loader, byte[] classFile) {
+  private static @Nullable MethodRewriter selectRewriter(
+      @Nullable ClassLoader loader, String name, byte[] classFile) {
+    if (loader == null) {
+      return isSynchronizer(name) ? SYNCHRONIZER_REWRITER : null;
+    } else if (LIBRARY_SYNCHRONIZERS.contains(name)) {
+      return LIBRARY_SYNCHRONIZER_REWRITER;
+    }
+    return maySleepOrWait(classFile) ? SLEEP_REWRITER : null;
+  }
+
+  private static boolean maySleepOrWait(byte[] classFile) {
     // A name in the constant pool follows its length.
     String content = new String(classFile, StandardCharsets.ISO_8859_1);
-    if (!content.contains("\5sleep")
-        && !content.contains("\4wait")
-        && !(content.contains("\4join") && content.contains("\4(J)V"))) {
-      return false;
-    }
-    try {
-      Weaver.checkAgentVisible(loader);
-      return true;
-    } catch (ClassNotFoundException hiddenByLoader) {
-      return false;
-    }
+    return content.contains("\5sleep")
+        || content.contains("\4wait")
+        || (content.contains("\4join") && content.contains("\4(J)V"));
   }
 
   private static boolean isSynchronizer(String internalName) {
@@ -114,17 +133,18 @@ final class TimedWaitRewriter implements ClassFileTransformer {
   }
 
   private static final class CallRedirector extends MethodVisitor {
-    private final boolean inSynchronizer;
+    /** Empty outside a synchronizer. */
+    private final Set<String> clockMethods;
 
-    CallRedirector(MethodVisitor output, boolean inSynchronizer) {
+    CallRedirector(MethodVisitor output, Set<String> clockMethods) {
       super(Opcodes.ASM9, output);
-      this.inSynchronizer = inSynchronizer;
+      this.clockMethods = clockMethods;
     }
 
     @Override
     public void visitMethodInsn(
         int opcode, String owner, String callee, String calleeDescriptor, boolean isInterface) {
-      if ((inSynchronizer && isClockOrPark(owner, callee))
+      if ((!clockMethods.isEmpty() && isClockOrPark(owner, callee))
           || (owner.equals("java/lang/Thread")
               && callee.equals("sleep")
               && calleeDescriptor.startsWith("(J"))) {
@@ -138,8 +158,8 @@ final class TimedWaitRewriter implements ClassFileTransformer {
       }
     }
 
-    private static boolean isClockOrPark(String owner, String method) {
-      return (owner.equals("java/lang/System") && method.equals("nanoTime"))
+    private boolean isClockOrPark(String owner, String method) {
+      return (owner.equals("java/lang/System") && clockMethods.contains(method))
           || (owner.equals(PACKAGE + "locks/LockSupport") && method.equals("parkNanos"));
     }
 

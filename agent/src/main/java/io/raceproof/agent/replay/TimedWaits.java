@@ -23,6 +23,11 @@ public final class TimedWaits {
     return Tracer.getCurrentTask() == null ? System.nanoTime() : advanceClock(TICK_NANOS);
   }
 
+  /** Replaces {@link System#currentTimeMillis} where only the difference of two readings counts. */
+  public static long currentTimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(advanceClock(0));
+  }
+
   /** Replaces {@link LockSupport#parkNanos(long)}. */
   public static void parkNanos(long nanos) {
     parkNanos(CLOCK, nanos);

@@ -37,6 +37,7 @@ public final class CommandTable {
     addStringCommands();
     addFieldCommands();
     addSequenceCommands();
+    addRedissonCommands();
   }
 
   private CommandTable() {}
@@ -167,6 +168,16 @@ public final class CommandTable {
         .addOpaqueRow("XACK XDEL XTRIM", null);
     new Section(KeyType.STREAM, command -> RedisPoll.of(command).keys())
         .addRow("XREAD XREADGROUP XCLAIM XAUTOCLAIM", READ, SequenceCommands::interpretPoll);
+  }
+
+  private static void addRedissonCommands() {
+    new Section(KeyType.HASH, takeKeys(1))
+        .addRow(RedissonCommands.LOCK, CLAIM, RedissonCommands::interpretLock)
+        .addRow(RedissonCommands.UNLOCK, UPDATE, RedissonCommands::interpretUnlock)
+        .addRow(RedissonCommands.IS_HELD, READ, RedissonCommands::interpretIsHeld)
+        .addRow(RedissonCommands.PUT, WRITE, RedissonCommands::interpretPut)
+        .addRow(RedissonCommands.PUT_IF_ABSENT, CLAIM, RedissonCommands::interpretPutIfAbsent)
+        .addRow(RedissonCommands.REMOVE, DELETE, RedissonCommands::interpretRemove);
   }
 
   private static Function<RedisCommand, List<Bytes>> takeKeys(int count) {

@@ -74,6 +74,9 @@ public sealed interface KeyEffect {
   /** An access whose reply does not reveal the values involved, such as a script. */
   record Opaque(Bytes key, AccessType type) implements KeyEffect {}
 
+  /** An operation on a Redisson lock, whose content identifies threads of one process. */
+  record LockAccess(Bytes key, LockOutcome outcome) implements KeyEffect {}
+
   /** How much of a key a {@link Selection} holds. */
   enum Coverage {
     WHOLE_KEY,

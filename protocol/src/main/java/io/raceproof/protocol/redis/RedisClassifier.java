@@ -109,8 +109,11 @@ public final class RedisClassifier {
     return new Resource(store, RedisText.escapeBytes(key), "");
   }
 
-  /** Whether {@code effect} may have acquired a lock: it created a string only if absent. */
+  /** Whether {@code effect} may have acquired a lock, as by creating a string only if absent. */
   public static boolean isLockAcquisition(KeyEffect effect) {
+    if (effect instanceof KeyEffect.LockAccess lock) {
+      return lock.outcome() == LockOutcome.ACQUIRED;
+    }
     return effect instanceof KeyEffect.CellAccess cell
         && cell.field() == null
         && cell.type() == AccessType.CLAIM;
@@ -118,6 +121,9 @@ public final class RedisClassifier {
 
   /** Whether {@code effect} releases its key if that is a held lock: a deletion or a script. */
   public static boolean isLockRelease(KeyEffect effect) {
+    if (effect instanceof KeyEffect.LockAccess lock) {
+      return lock.outcome() == LockOutcome.RELEASED || lock.outcome() == LockOutcome.LOST;
+    }
     if (effect instanceof KeyEffect.CellAccess cell) {
       return cell.field() == null
           && cell.type().isWrite()
@@ -144,6 +150,8 @@ public final class RedisClassifier {
       return cell.type();
     } else if (effect instanceof KeyEffect.Opaque opaque) {
       return opaque.type();
+    } else if (effect instanceof KeyEffect.LockAccess lock) {
+      return lock.outcome().accessType;
     } else if (effect instanceof KeyEffect.ListPush) {
       return AccessType.APPEND;
     } else if (effect instanceof KeyEffect.ListPop || effect instanceof KeyEffect.Rename) {

@@ -122,7 +122,7 @@ final class MoveFinder {
       if (gate instanceof Gate.Command command && isActive(log.findActor(command.event()))) {
         Event event = command.event();
         boolean futile =
-            log.isSpinning(event)
+            (log.isSpinning(event) && !timeouts.isAbandonedLockAttempt(event))
                 || !context.stores().getStore(event.operation()).canProceed(event.operation());
         moves.add(
             new Move(

@@ -1,5 +1,9 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.plan.Events;
+import java.util.Comparator;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -21,12 +25,26 @@ final class RecordedTimeouts {
   private final Recording recording;
   private final RunLog log;
   private final List<Expiry> unfiredExpiries;
+  private final List<Event> abandonedLockAttempts;
 
   RecordedTimeouts(RunContext context, RunLog log) {
     this.context = context;
     this.log = log;
     recording = context.plan().recording();
     unfiredExpiries = new ArrayList<>(StoreSet.findExpiries(recording.listTraces()));
+    abandonedLockAttempts = StoreSet.findAbandonedLockAttempts(recording.listTraces());
+  }
+
+  /** Whether {@code command} tries a lock that its task stopped waiting for in production. */
+  boolean isAbandonedLockAttempt(Event command) {
+    return abandonedLockAttempts.stream()
+        .anyMatch(
+            recorded ->
+                haveSameTraceAndSite(recorded, command) && listResources(recorded).equals(listResources(command)));
+  }
+
+  private static List<Resource> listResources(Event event) {
+    return event.accesses().stream().map(Access::resource).toList();
   }
 
   /** Expires the keys that the waiting {@code command} found expired in production. */
@@ -44,11 +62,27 @@ final class RecordedTimeouts {
     }
   }
 
+  boolean expiredInProduction(Gate.Timer timer) {
+    return followsAbandonedLockAttempt(timer) || hasAbandonedChild(timer);
+  }
+
+  private boolean followsAbandonedLockAttempt(Gate.Timer timer) {
+    return log.getCompletedSteps().stream()
+        .map(RunStep::event)
+        .filter(
+            event ->
+                event.position().traceId() == timer.traceId()
+                    && event.getPath().compareTo(timer.path()) < 0)
+        .max(Comparator.comparing(Event::getPath))
+        .filter(event -> !Events.isWrite(event) && isAbandonedLockAttempt(event))
+        .isPresent();
+  }
+
   /**
    * Whether the recorded task went on without a child that had run for at least half the timer's
    * duration.
    */
-  boolean expiredInProduction(Gate.Timer timer) {
+  private boolean hasAbandonedChild(Gate.Timer timer) {
     List<Event> events = recording.getTrace(timer.traceId()).events();
     StepPath task = timer.path().getPrefix(Math.max(0, timer.path().depth() - 1));
     long minimumMicros = TimeUnit.MICROSECONDS.convert(timer.duration()) / 2;

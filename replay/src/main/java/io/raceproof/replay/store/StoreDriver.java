@@ -47,6 +47,11 @@ public interface StoreDriver {
     return List.of();
   }
 
+  /** Returns the {@code commands} that failed to take a lock which their task then never took. */
+  default List<Event> findAbandonedLockAttempts(List<Event> commands) {
+    return List.of();
+  }
+
   /**
    * Returns the ids that the store or a sequence gave to the records that {@code event} created.
    */

@@ -1,5 +1,7 @@
 package io.raceproof.replay.store;
 
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -46,14 +48,24 @@ public final class StoreSet implements Closeable {
 
   /** Returns the expiries that {@code traces} show, in time order. */
   public static List<Expiry> findExpiries(List<Trace> traces) {
-    List<Expiry> expiries = new ArrayList<>();
-    listStoreEvents(traces).stream()
+    return queryDrivers(traces, StoreDriver::findExpiries)
+        .sorted(Comparator.comparingLong(Expiry::atMicros))
+        .toList();
+  }
+
+  public static List<Event> findAbandonedLockAttempts(List<Trace> traces) {
+    return queryDrivers(traces, StoreDriver::findAbandonedLockAttempts).toList();
+  }
+
+  /** Passes each driver its commands among {@code traces}. */
+  private static <T> Stream<T> queryDrivers(
+      List<Trace> traces, BiFunction<StoreDriver, List<Event>, List<T>> query) {
+    return listStoreEvents(traces).stream()
         .filter(event -> event.kind() == EventKind.COMMAND)
         .collect(Collectors.groupingBy(event -> event.operation().protocol()))
-        .forEach(
-            (protocol, commands) -> expiries.addAll(getDriver(protocol).findExpiries(commands)));
-    expiries.sort(Comparator.comparingLong(Expiry::atMicros));
-    return expiries;
+        .entrySet()
+        .stream()
+        .flatMap(group -> query.apply(getDriver(group.getKey()), group.getValue()).stream());
   }
 
   /** Sets the listener for the routes of the servers that {@link #deriveSeed} starts. */

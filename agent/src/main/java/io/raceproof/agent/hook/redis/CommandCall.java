@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.event.Site;
+import java.util.Objects;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.protocol.codec.Bytes;
@@ -43,7 +46,7 @@ final class CommandCall implements RedisCall {
   }
 
   static @Nullable CommandCall begin(
-      RedisEndpoint endpoint, RedisRequest original, boolean mayProbe) {
+      RedisEndpoint endpoint, RedisRequest original, boolean mayProbe, @Nullable Site site) {
     RedisRequest request = new RedisRedaction().redactRequest(original);
     List<Bytes> keys = new ArrayList<>(2);
     for (RedisCommand command : request.commands()) {
@@ -53,7 +56,7 @@ final class CommandCall implements RedisCall {
     Arrays.setAll(
         keyHashes,
         index -> RedisClassifier.createResource(endpoint.store(), keys.get(index)).hashKey());
-    Command step = Command.begin(keyHashes);
+    Command step = site == null ? Command.begin(keyHashes) : Command.beginAt(Objects.requireNonNull(Tracer.getCurrentTask()), site, keyHashes);
     if (step == null) {
       return null;
     }
@@ -105,6 +108,11 @@ final class CommandCall implements RedisCall {
   @Override
   public void failCall(Completion completion) {
     emitEvent(null, completion);
+  }
+
+  @Override
+  public void discardCall() {
+    step.discard();
   }
 
   private void emitEvent(@Nullable RedisValue reply, Completion completion) {

@@ -27,4 +27,7 @@ public interface RedisCall {
   void completeCall(RedisValue reply);
 
   void failCall(Completion completion);
+
+  /** Ends a call that had no effect and that the client repeats, without an event. */
+  default void discardCall() {}
 }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.protocol.redis.RedissonCommands;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Redacts commands and replies, treating hash and stream fields by their names. */
 final class RedisRedaction {
   private static final Set<String> FIELD_WRITES =
-      Set.of("HSET", "HMSET", "HSETNX", "HSETEX", "XADD");
+      Set.of("HSET", "HMSET", "HSETNX", "HSETEX", "XADD", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT);
+
+  /** The commands that reply with the value of the field in their second argument. */
+  private static final Set<String> FIELD_READS =
+      Set.of("HGET", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT, RedissonCommands.REMOVE);
+
   private static final int MAX_FIELD_NAME_LENGTH = 64;
 
   /** That of the sending task, because a reply may arrive on another thread. */
@@ -59,7 +65,7 @@ final class RedisRedaction {
           values, (index, value) -> redactNamedValue(command.getArgument(index + 1), value));
     }
     return redactNamedValue(
-        command.name().equals("HGET") && command.arguments().size() == 2
+        FIELD_READS.contains(command.name()) && command.arguments().size() >= 2
             ? command.getArgument(1)
             : null,
         reply);
@@ -89,9 +95,9 @@ final class RedisRedaction {
 
   Bytes redactBytes(@Nullable Bytes name, Bytes value) {
     return Bytes.wrap(
-        name == null || name.length() > MAX_FIELD_NAME_LENGTH
-            ? redactor.redactValue(value.unwrap())
-            : redactor.redactField(name.toUtf8(), value.unwrap()));
+        CodecStrings.redactSegments(value.unwrap(), segment -> name == null || name.length() > MAX_FIELD_NAME_LENGTH
+            ? redactor.redactValue(segment)
+            : redactor.redactField(CodecStrings.decodeName(name), segment)));
   }
 
   private static RedisValue mapElements(

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.protocol.event.Site;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.redis.CommandTable;
@@ -43,6 +44,11 @@ public final class RedisSession {
    * @return null unless the command is a step of a trace or a consumer's poll
    */
   public @Nullable RedisCall beginCommand(RedisCommand command) {
+    return beginCommand(command, null);
+  }
+
+  /** As {@link #beginCommand(RedisCommand)}, at a {@code site} of the current task if not null. */
+  public @Nullable RedisCall beginCommand(RedisCommand command, @Nullable Site site) {
     ScriptCache.addScript(command);
     RedisRequest request;
     RedisEndpoint target;
@@ -61,7 +67,7 @@ public final class RedisSession {
     RedisPoll poll = request.transaction() ? null : RedisPoll.parseCommand(command);
     return poll != null && PollCall.isConsumerPoll(poll)
         ? new PollCall(target, poll)
-        : CommandCall.begin(target, request, mayProbe);
+        : CommandCall.begin(target, request, mayProbe, site);
   }
 
   /** Returns the request that {@code command} makes the server execute, if any. */
@@ -105,6 +111,11 @@ public final class RedisSession {
       return null;
     }
     return RedisRequest.of(command);
+  }
+
+  /** Starts the delivery of a poll for which the calling thread has waited, if any. */
+  public static void startPendingDelivery() {
+    PollCall.startPendingDelivery();
   }
 
   /** Whether replies stop matching commands one to one after {@code command}. */

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The contract of every Redis client hook, against a real server and the shaded agent. */
+/** The clients whose API is Redis's commands. */
 @ParameterizedClass
 @CsvSource({
   "jedis, 3.10.0, ''",
@@ -46,13 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
   "lettuce-core, 6.3.2.RELEASE, ''",
   "lettuce-core, '', ''"
 })
-class RedisClientIT {
-
-  private static String server;
-  private static List<String> javaArguments;
-  private static RedisProcess redis;
-  private static List<Event> events;
-  private static List<UnwatchedOperation> unwatched;
+class RedisClientIT extends RedisClientContract {
 
   @Parameter(0)
   String library;
@@ -67,44 +61,21 @@ class RedisClientIT {
   @BeforeParameterizedClassInvocation
   static void runApplication(
       String library, String version, String uriQuery, @TempDir Path directory) throws IOException {
-    redis = new RedisProcess(directory);
-    server = "redis://127.0.0.1:" + redis.getPort();
-    String uri = redis.getUri() + "/2" + uriQuery;
-    javaArguments =
+    String uri = startServer(directory).getUri() + "/2" + uriQuery;
+    recordApplication(
         List.of(
             "-cp",
             buildClassPath(library, version),
             RedisApplication.class.getName(),
             library,
-            uri);
-    try (InstrumentedJvm jvm = new InstrumentedJvm(javaArguments)) {
-      events =
-          jvm.waitForExit().stream()
-              .filter(event -> event.operation().protocol() == Protocol.REDIS)
-              .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
-              .toList();
-      unwatched = jvm.getUnwatched();
-      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
-    }
+uri));
   }
 
-  @AfterParameterizedClassInvocation(injectArguments = false)
-  static void stopServer() {
-    redis.close();
-  }
 
-  @Test
-  void gatesTheRecordedStepsOneAtATimeInReplayMode() throws IOException {
-    try (SerialGateHost host = new SerialGateHost();
-        InstrumentedJvm jvm = new InstrumentedJvm(javaArguments, host.getEnvironment())) {
-      jvm.waitForExit();
-      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
-      assertThat(host.getGates()).filteredOn(GateReached::poll).hasSize(3);
-      assertThat(host.getGates())
-          .filteredOn(gate -> !gate.poll() && gate.event().operation().protocol() == Protocol.REDIS)
-          .map(gate -> gate.event().site() + " " + gate.event().getPath())
-          .isEqualTo(events.stream().map(event -> event.site() + " " + event.getPath()).toList());
-    }
+
+  @Override
+  int getExpectedPollCount() {
+    return 3;
   }
 
   @Test
@@ -181,36 +152,6 @@ class RedisClientIT {
             findCommand("INCR notified").position().traceId());
   }
 
-  private static Event findCommand(String prefix) {
-    return events.stream()
-        .filter(
-            event ->
-                event.kind() == EventKind.COMMAND
-                    && describeCommand(event).startsWith("[" + prefix))
-        .findFirst()
-        .orElseThrow();
-  }
 
-  private static String describeCommand(Event event) {
-    return RedisRequest.fromBytes(event.operation().request()).commands()
-        + " "
-        + RedisText.describeValue(Resp.decodeValue(event.operation().response()))
-        + " "
-        + event.accesses().stream().map(Access::type).toList();
-  }
 
-  private static String buildClassPath(String library, String version) {
-    String jar =
-        InstrumentedJvm.AGENT_TARGET
-            .resolve("redis-clients")
-            .resolve(library + "-" + version + ".jar")
-            .toString();
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(
-            element ->
-                !version.isEmpty() && new File(element).getName().startsWith(library + "-")
-                    ? jar
-                    : element)
-        .collect(Collectors.joining(File.pathSeparator));
-  }
 }

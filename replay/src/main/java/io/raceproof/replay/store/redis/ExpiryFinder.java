@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.redis;
 
+import io.raceproof.protocol.redis.LockOutcome;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -22,10 +23,14 @@ final class ExpiryFinder {
   private final Map<Resource, Lease> leases = new HashMap<>();
   private final List<Expiry> expiries = new ArrayList<>();
 
-  private ExpiryFinder() {}
+  private final RedissonLocks locks;
+
+  private ExpiryFinder(RedissonLocks locks) {
+    this.locks = locks;
+  }
 
   static List<Expiry> findExpiries(List<RedisEvent> commands) {
-    ExpiryFinder finder = new ExpiryFinder();
+    ExpiryFinder finder = new ExpiryFinder(new RedissonLocks(commands));
     for (RedisEvent command : commands) {
       command.findEffectsWithPreImage().forEach(effect -> finder.applyEffect(command, effect));
     }
@@ -42,7 +47,8 @@ final class ExpiryFinder {
       leases.remove(key);
     }
     if (effect instanceof KeyEffect.TtlWrite ttl) {
-      leases.compute(key, (unused, previous) -> ttl.millis() < 0 ? null : Lease.of(event, ttl));
+      boolean mayExpire = ttl.millis() >= 0 && !locks.isUnlockedByHolder(command, ttl.key());
+      leases.compute(key, (unused, previous) -> mayExpire ? Lease.of(event, ttl) : null);
     } else if (effect instanceof KeyEffect.TtlRead ttl && ttl.millis() > 0) {
       leases.putIfAbsent(
           key, Lease.of(event, new KeyEffect.TtlWrite(ttl.key(), ttl.millis(), false)));
@@ -63,6 +69,7 @@ final class ExpiryFinder {
 
   private static boolean showsAbsence(KeyEffect effect) {
     return (effect instanceof KeyEffect.Existence existence && !existence.exists())
+        || (effect instanceof KeyEffect.LockAccess lock && lock.outcome() == LockOutcome.ACQUIRED)
         || (effect instanceof KeyEffect.CellAccess cell
             && cell.field() == null
             && cell.before().equals(Cell.ABSENT));

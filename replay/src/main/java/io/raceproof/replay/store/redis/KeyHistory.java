@@ -51,6 +51,10 @@ final class KeyHistory {
       }
     } else if (effect instanceof KeyEffect.Opaque opaque) {
       closed = opaque.type().isWrite();
+    } else if (effect instanceof KeyEffect.LockAccess) {
+      // A holder outside the replay would never release the lock.
+      image.learnValue(Cell.ABSENT);
+      closed = true;
     } else if (effect instanceof KeyEffect.TtlWrite) {
       ttlWritten = true;
     } else if (effect instanceof KeyEffect.TtlRead ttl && !ttlWritten && writtenValues.isEmpty()) {

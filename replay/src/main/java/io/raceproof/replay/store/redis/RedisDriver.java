@@ -84,6 +84,11 @@ public final class RedisDriver implements StoreDriver {
     return ExpiryFinder.findExpiries(RedisEvent.decodeCommands(commands));
   }
 
+  @Override
+  public List<Event> findAbandonedLockAttempts(List<Event> commands) {
+    return new RedissonLocks(RedisEvent.decodeCommands(commands)).listAbandonedAttempts();
+  }
+
   private static String describeCommand(RedisCommand command) {
     int bodyIndex = RedisScripts.findBodyIndex(command);
     if (bodyIndex < 0) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.redis;
 
+import io.raceproof.protocol.redis.RedissonCommands;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -37,6 +38,7 @@ final class RedisStore implements PrivateStore {
   private final CommandRewriter rewriter;
   private final RedisProxy proxy;
   private List<RedisEvent> replayedCommands = List.of();
+  private RedissonLocks locks = new RedissonLocks(List.of());
 
   RedisStore(StoreAddress address, RedisServer server, ScriptRegistry scripts) throws IOException {
     this.address = address;
@@ -78,6 +80,7 @@ final class RedisStore implements PrivateStore {
   private void loadSeed(Map<DatabaseKey, KeyImage> images, List<RedisEvent> replayed)
       throws IOException {
     replayedCommands = replayed;
+    locks = new RedissonLocks(replayed);
     rewriter.beginRun(replayed);
     server.executeCommand(0, RedisCommand.of("FLUSHALL"));
     server.executeCommand(0, RedisCommand.of("SCRIPT", "FLUSH"));
@@ -95,8 +98,10 @@ final class RedisStore implements PrivateStore {
   public void restoreObservedValues(Event recordedCommand) throws IOException {
     RedisEvent command = RedisEvent.decodeCommand(recordedCommand);
     rewriter.expectCommand(command);
-    for (Map.Entry<DatabaseKey, KeyImage> entry :
-        SeedDerivation.deriveImages(listGuardedCommands(command), List.of()).entrySet()) {
+    Map<DatabaseKey, KeyImage> images =
+        SeedDerivation.deriveImages(listGuardedCommands(command), List.of());
+    images.keySet().removeAll(locks.restoreAvailability(server, command));
+    for (Map.Entry<DatabaseKey, KeyImage> entry : images.entrySet()) {
       KeyContent current = KeyContent.readFrom(server, entry.getKey());
       KeyContent restored = entry.getValue().applyTo(current);
       if (!restored.elements().equals(current.elements())) {
@@ -173,10 +178,10 @@ final class RedisStore implements PrivateStore {
     List<StoreState.Entry> entries = new ArrayList<>();
     for (DatabaseKey key : server.listKeys()) {
       StoredValue value = KeyContent.readFrom(server, key).toStoredValue();
-      if (!value.elements().isEmpty()) {
+      if (!value.elements().isEmpty() && !RedissonCommands.isAuxiliaryKey(key.name().toUtf8())) {
         entries.add(
             new StoreState.Entry(
-                getResource(key), value, server.executeOnKey("PTTL", key).asLong() > 0));
+                getResource(key), locks.maskHolder(key, value), server.executeOnKey("PTTL", key).asLong() > 0));
       }
     }
     return entries;

@@ -1,0 +1,66 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.protocol.codec.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+/**
+ * Makes strings in the encodings of Redisson's codecs recognizable for redaction. Kryo, the default
+ * codec, marks the last character of a short ASCII string by setting its high bit.
+ */
+final class CodecStrings {
+  private static final int END_MARK = 0x80;
+
+  /** Kryo's class id of {@code String}, which starts a value of that type. */
+  private static final int KRYO_STRING = 3;
+
+  private CodecStrings() {}
+
+  /** Returns a field's name without Kryo's framing or JSON's quotes. */
+  static String decodeName(Bytes encoded) {
+    byte[] name = encoded.unwrap();
+    if (name.length > 2 && name[0] == KRYO_STRING) {
+      byte[] ascii = Arrays.copyOfRange(name, 1, name.length);
+      ascii[ascii.length - 1] &= (byte) ~END_MARK;
+      return new String(ascii, StandardCharsets.UTF_8);
+    }
+    return name.length > 2 && name[0] == '"'
+        ? new String(name, 1, name.length - 2, StandardCharsets.UTF_8)
+        : encoded.toUtf8();
+  }
+
+  /**
+   * Applies the length-preserving {@code redaction}. It splits {@code value} after each marked
+   * digit, because Kryo writes the next string, which may be a number too, without a separator.
+   */
+  static byte[] redactSegments(byte[] value, UnaryOperator<byte[]> redaction) {
+    byte[] result = value;
+    int start = 0;
+    for (int index = 1; index < value.length; index++) {
+      // In UTF-8, such a byte never follows an ASCII character.
+      boolean marked = value[index] < 0 && endsLongNumber(value, index);
+      if (marked || (start > 0 && index == value.length - 1)) {
+        byte mark = (byte) (marked ? END_MARK : 0);
+        byte[] segment = Arrays.copyOfRange(value, start, index + 1);
+        segment[segment.length - 1] ^= mark;
+        result = result == value ? value.clone() : result;
+        System.arraycopy(redaction.apply(segment), 0, result, start, segment.length);
+        result[index] ^= mark;
+        start = index + 1;
+      }
+    }
+    return start == 0 ? redaction.apply(value) : result;
+  }
+
+  /** Whether the byte at {@code index} is a marked digit that follows at least two digits. */
+  private static boolean endsLongNumber(byte[] value, int index) {
+    return isDigit(value[index] + END_MARK)
+        && index >= 2
+        && isDigit(value[index - 1])
+        && isDigit(value[index - 2]);
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+}

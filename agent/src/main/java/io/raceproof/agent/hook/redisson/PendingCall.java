@@ -1,0 +1,135 @@
+package io.raceproof.agent.hook.redisson;
+
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.protocol.redis.RedisScripts;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.raceproof.agent.hook.redis.RedisCall;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.protocol.redis.Resp;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBufInputStream;
+import io.raceproof.protocol.redis.RedisCommand;
+import java.util.concurrent.CompletionStage;
+import org.redisson.client.RedisConnection;
+import org.redisson.client.RedisTimeoutException;
+import org.redisson.client.codec.ByteArrayCodec;
+import org.redisson.client.protocol.RedisCommands;
+
+/**
+ * Collects the replies of one call and ends it exactly once. A command is identified by its
+ * parameter array, the only object that all its attempts share with the decoder. Thread-safe.
+ */
+final class PendingCall {
+  private static final int PROBE_INDEX = -1;
+  private static final WeakIdentityMap<Object[], ReplySlot> SLOTS = new WeakIdentityMap<>();
+
+  private final RedisCall call;
+  private final @Nullable RedisValue[] replies;
+  private boolean ended;
+
+  private record ReplySlot(PendingCall pending, int index) {}
+
+  private PendingCall(RedisCall call, int replyCount) {
+    this.call = call;
+    replies = new RedisValue[replyCount];
+  }
+
+  /** The replies to several {@code replyKeys} form an array, like that of a transaction. */
+  static @Nullable PendingCall register(@Nullable RedisCall call, List<Object[]> replyKeys) {
+    if (call == null) {
+      return null;
+    }
+    PendingCall pending = new PendingCall(call, replyKeys.size());
+    for (int index = 0; index < replyKeys.size(); index++) {
+      SLOTS.put(replyKeys.get(index), new ReplySlot(pending, index));
+    }
+    return pending;
+  }
+
+  /** Sends the probe, if any, of the command with {@code parameters} ahead of it. */
+  static void sendProbe(RedisConnection connection, Object[] parameters) {
+    ReplySlot slot = SLOTS.get(parameters);
+    RedisCommand probe = slot == null || slot.index != 0 ? null : slot.pending.call.getProbe();
+    if (slot != null && probe != null) {
+      Object[] probeParameters = probe.arguments().stream().map(Bytes::unwrap).toArray();
+      SLOTS.put(probeParameters, new ReplySlot(slot.pending, PROBE_INDEX));
+      var unused =
+          connection.async(ByteArrayCodec.INSTANCE, RedisCommands.EVAL_LIST, probeParameters);
+    }
+  }
+
+  /** Reads the reply at the reader index of {@code input}, without consuming it. */
+  static void readReply(Object[] parameters, ByteBuf input) {
+    ReplySlot slot = SLOTS.get(parameters);
+    if (slot == null) {
+      return;
+    }
+    // A ReplayingDecoder's buffer reports unlimited readable bytes.
+    ByteBuf received = input.slice(input.readerIndex(), input.writerIndex() - input.readerIndex());
+    RedisValue reply;
+    try {
+      reply = Resp.readValue(new ByteBufInputStream(received));
+    } catch (IOException incomplete) {
+      return; // The decoder starts again when more bytes arrive.
+    }
+    slot.pending.addReply(slot.index, reply);
+  }
+
+  /**
+   * Passes the gate, and ends the call no later than {@code result}.
+   *
+   * @return true if {@code send} will run later, in which case the caller must not send
+   */
+  boolean deferToGate(CompletionStage<?> result, Runnable send) {
+    CompletableFuture<Void> gate = call.passGate();
+    result.whenComplete((value, failure) -> endCall(failure));
+    // Blocking the caller keeps its commands in order, but an event loop must never block.
+    if (gate.isDone() || !(call.isPoll() || Thread.currentThread() instanceof FastThreadLocalThread)) {
+      gate.join();
+      return false;
+    }
+    var unused = gate.thenRun(send);
+    return true;
+  }
+
+  /** An error reply may be followed by a retry, as after MOVED or LOADING. */
+  private synchronized void addReply(int index, RedisValue reply) {
+    if (index == PROBE_INDEX) {
+      call.completeProbe(reply);
+      return;
+    }
+    replies[index] = reply;
+    for (int position = replies.length - 1; position >= 0; position--) {
+      if (replies[position] == null || replies[position] instanceof RedisValue.ErrorReply) {
+        return;
+      }
+    }
+    endCall(null);
+  }
+
+  private synchronized void endCall(@Nullable Throwable failure) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    List<RedisValue> received = Arrays.asList(replies);
+    if (replies.length == 1 && RedisScripts.isMissingScript(replies[0]) && !AgentRuntime.getBackend().isReplay()) {
+      call.discardCall();
+    } else if (!received.contains(null)) {
+      call.completeCall(replies.length == 1 ? received.get(0) : new RedisValue.Array(received));
+    } else if (failure == null) {
+      call.failCall(Completion.PENDING); // A batch that skips its results.
+    } else {
+      call.failCall(
+          failure instanceof RedisTimeoutException ? Completion.TIMED_OUT : Completion.FAILED);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.raceproof.agent.hook.redis;
+
+import io.raceproof.agent.testing.RedisProcess;
+import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.SerialGateHost;
+import io.raceproof.protocol.batch.UnwatchedOperation;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.io.LoopbackPorts;
+import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.redis.RedisText;
+import io.raceproof.protocol.redis.Resp;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.protocol.gate.AgentMessage.GateReached;
+
+/** The contract of every Redis client hook, against a real server and the shaded agent. */
+abstract class RedisClientContract {
+  static String server;
+  static List<Event> events;
+  static List<UnwatchedOperation> unwatched;
+  private static List<String> javaArguments;
+  private static RedisProcess redis;
+
+  static RedisProcess startServer(Path directory) throws IOException {
+    redis = new RedisProcess(directory);
+    server = "redis://127.0.0.1:" + redis.getPort();
+    return redis;
+  }
+
+  static void recordApplication(List<String> arguments) throws IOException {
+    javaArguments = arguments;
+    try (InstrumentedJvm jvm = new InstrumentedJvm(javaArguments)) {
+      events =
+          jvm.waitForExit().stream()
+              .filter(event -> event.operation().protocol() == Protocol.REDIS)
+              .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
+              .toList();
+      unwatched = jvm.getUnwatched();
+      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+    }
+
+  }
+
+  abstract int getExpectedPollCount();
+
+  String describeStep(Event event) {
+    return event.site() + " " + event.getPath();
+  }
+
+  @AfterParameterizedClassInvocation(injectArguments = false)
+  static void stopServer() {
+    redis.destroyForcibly().onExit().join();
+  }
+
+  @Test
+  void gatesTheRecordedStepsOneAtATimeInReplayMode() throws IOException {
+    try (SerialGateHost host = new SerialGateHost();
+        InstrumentedJvm jvm = new InstrumentedJvm(javaArguments, host.getEnvironment())) {
+      jvm.waitForExit();
+      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+      assertThat(host.getGates()).filteredOn(GateReached::poll).hasSize(getExpectedPollCount());
+      assertThat(host.getGates())
+          .filteredOn(gate -> !gate.poll() && gate.event().operation().protocol() == Protocol.REDIS)
+          .map(gate -> describeStep(gate.event()))
+          .isEqualTo(events.stream().map(this::describeStep).toList());
+    }
+  }
+
+  static Event findCommand(String prefix) {
+    return events.stream()
+        .filter(
+            event ->
+                event.kind() == EventKind.COMMAND
+                    && describeCommand(event).startsWith("[" + prefix))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static String describeCommand(Event event) {
+    return RedisRequest.fromBytes(event.operation().request()).commands()
+        + " "
+        + RedisText.describeValue(Resp.decodeValue(event.operation().response()))
+        + " "
+        + event.accesses().stream().map(Access::type).toList();
+  }
+
+  static String buildClassPath(String library, String version) {
+    String jar =
+        InstrumentedJvm.AGENT_TARGET
+            .resolve("redis-clients")
+            .resolve(library + "-" + version + ".jar")
+            .toString();
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(
+            element ->
+                !version.isEmpty() && new File(element).getName().startsWith(library + "-")
+                    ? jar
+                    : element)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+}

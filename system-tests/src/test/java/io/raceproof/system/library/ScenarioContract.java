@@ -1,0 +1,78 @@
+package io.raceproof.system.library;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.system.ServiceFixture;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** Pairs of concurrent requests to bugs and correct twins, from the agent to the verdicts. */
+abstract class ScenarioContract extends ServiceFixture {
+  final int redisPort = servicePort + 1;
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final List<String> bugs;
+  private final List<String> twins;
+  private int nextId = 1000;
+
+  ScenarioContract(List<String> bugs, List<String> twins) {
+    this.bugs = bugs;
+    this.twins = twins;
+  }
+
+  @Test
+  void confirmsEveryBugAndNoTwin() throws Exception {
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    waitForPort(redisPort);
+    startService(writeConfiguration("cluster", Map.of()));
+
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () -> {
+              sendRequestPairs();
+              JsonNode findings = listFindings();
+              assertThat(listScenarios(findings, "confirmed"))
+                  .as("%s", findings)
+                  .hasSameElementsAs(bugs);
+              assertThat(listScenarios(findings, "refuted")).as("%s", findings).containsAll(twins);
+              assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
+            });
+    assertThat(directory.resolve("service.log")).content().doesNotContain("raceproof-agent:");
+    checkReports();
+  }
+
+  void checkReports() throws IOException {}
+
+  private void sendRequestPairs() {
+    int id = nextId++;
+    List<CompletableFuture<HttpResponse<Void>>> responses =
+        Stream.concat(bugs.stream(), twins.stream())
+            .map(scenario -> URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
+            .map(uri -> HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
+            .flatMap(request -> Stream.of(request, request))
+            .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .toList();
+    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(204);
+  }
+
+  private static List<String> listScenarios(JsonNode findings, String state) {
+    return findings
+        .valueStream()
+        .filter(finding -> finding.required("state").asText().equals(state))
+        .map(finding -> finding.required("resources").path(0).asText().split(":", 2)[0])
+        .distinct()
+        .toList();
+  }
+}
