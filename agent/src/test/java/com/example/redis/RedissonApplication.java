@@ -12,6 +12,7 @@ import org.redisson.client.codec.StringCodec;
 import org.redisson.config.Config;
 
 /** Uses Redisson's objects, and fails if the agent changes a result. Arguments: port, password. */
+@SuppressWarnings("LockNotBeforeTry")
 public final class RedissonApplication {
   private final RedissonClient client;
 
@@ -77,7 +78,8 @@ public final class RedissonApplication {
     RLock lock = client.getLock("lock");
     lock.lock(90, TimeUnit.SECONDS);
     lock.lock(90, TimeUnit.SECONDS);
-    checkResult(lock.tryLockAsync(Long.MAX_VALUE).toCompletableFuture().join(), false);
+    checkResult(
+        client.getLock("lock").tryLockAsync(Long.MAX_VALUE).toCompletableFuture().join(), false);
     lock.unlock();
     checkResult(lock.isHeldByCurrentThread(), true);
     lock.unlock();

@@ -1,9 +1,5 @@
 package com.example.broker;
 
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import redis.clients.jedis.Jedis;

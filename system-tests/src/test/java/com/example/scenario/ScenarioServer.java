@@ -1,11 +1,11 @@
 package com.example.scenario;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import com.sun.net.httpserver.HttpServer;
 
 /** Serves {@code POST /SCENARIO/ID}, which runs one scenario on the key {@code SCENARIO:ID}. */
 public final class ScenarioServer {

@@ -38,6 +38,7 @@ public abstract class ServiceFixture {
   protected final int servicePort = basePort + 100;
 
   private final List<Process> processes = new ArrayList<>();
+  private String collectorAddress;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   protected Path directory;
@@ -74,15 +75,21 @@ public abstract class ServiceFixture {
             "--base-port=" + basePort,
             "--sandbox-slots=2");
     waitForDependencies();
+    collectorAddress = cluster.required("collectors").get(0).asText();
+    startInstrumented("scenarios", listArguments());
+    waitForPort(servicePort);
+  }
+
+  /** Starts a service that reports to the running cluster. */
+  protected final void startInstrumented(String name, List<Object> arguments) throws IOException {
     startProcess(
         "service",
         JAVA,
         "-javaagent:"
             + Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar"),
-        "-Draceproof.service=scenarios",
-        "-Draceproof.collectors=" + cluster.required("collectors").get(0).asText(),
-        listArguments());
-    waitForPort(servicePort);
+        "-Draceproof.service=" + name,
+        "-Draceproof.collectors=" + collectorAddress,
+        arguments);
   }
 
   /** Returns once the servers that the service needs are ready. */

@@ -56,6 +56,9 @@ public final class Hooks {
           Hook.forLibrary(
               "apache-httpclient-4", ROOT + "apachehttp4", "org.apache.http.impl.client."),
           Hook.forLibrary("apache-httpclient-5", ROOT + "apachehttp5", "org.apache.hc.client5."),
+          Hook.forLibrary("grpc", ROOT + "grpc", "io.grpc.internal.", "io.grpc.Deadline"),
+          Hook.forBootstrap(
+              "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),
           Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(

@@ -19,6 +19,17 @@ public final class BodyCapture {
   private long expectedLength = -1;
   private boolean ended;
   private boolean overflowed;
+  private @Nullable Redaction redaction;
+
+  /** Redacts a body whose format is not a content encoding. */
+  public interface Redaction {
+    /** Returns null if {@code content} must not be recorded. */
+    byte @Nullable [] redactContent(byte[] content, Redactor redactor);
+  }
+
+  public synchronized void setRedaction(Redaction formatRedaction) {
+    redaction = formatRedaction;
+  }
 
   /** Sets the declared length, which makes the body complete without an end of stream. */
   public synchronized void expectLength(long declaredLength) {
@@ -70,7 +81,10 @@ public final class BodyCapture {
 
   /** Returns the redacted body. {@code contentEncoding} is that header's value, if any. */
   synchronized HttpBody toBody(@Nullable String contentEncoding, Redactor redactor) {
-    byte[] redacted = EncodedBodies.redact(getContent(), contentEncoding, redactor);
+    byte[] redacted =
+        redaction != null
+            ? redaction.redactContent(getContent(), redactor)
+            : EncodedBodies.redact(getContent(), contentEncoding, redactor);
     HttpBody.Capture capture =
         redacted != null && isComplete() ? HttpBody.Capture.COMPLETE : HttpBody.Capture.TRUNCATED;
     return new HttpBody(capture, redacted == null ? Bytes.EMPTY : Bytes.wrap(redacted));

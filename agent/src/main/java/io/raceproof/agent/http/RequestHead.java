@@ -22,14 +22,18 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
   /** Describes a call to the absolute URI {@code url}. */
   public static RequestHead forCall(String method, URI url, HeaderCapture headers) {
     int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
-    String authority = url.getRawAuthority();
-    String address = authority.substring(authority.indexOf('@') + 1);
-    boolean hasPort = address.lastIndexOf(':') > address.lastIndexOf(']');
     return new RequestHead(
-        hasPort ? address : address + ":" + defaultPort,
+        formatTarget(url.getRawAuthority(), defaultPort),
         method,
         formatUri(url.getRawPath(), url.getRawQuery()),
         headers);
+  }
+
+  /** Returns the {@code host:port} of a URI's {@code authority}. */
+  public static String formatTarget(String authority, int defaultPort) {
+    String address = authority.substring(authority.indexOf('@') + 1);
+    boolean hasPort = address.lastIndexOf(':') > address.lastIndexOf(']');
+    return hasPort ? address : address + ":" + defaultPort;
   }
 
   public static String formatUri(String path, @Nullable String query) {

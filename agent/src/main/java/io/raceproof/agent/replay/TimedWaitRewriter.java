@@ -1,6 +1,5 @@
 package io.raceproof.agent.replay;
 
-import java.util.Set;
 import io.raceproof.agent.weave.MethodRewriter;
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.agent.weave.Weaver;
@@ -11,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.MethodVisitor;
@@ -28,7 +28,8 @@ final class TimedWaitRewriter implements ClassFileTransformer {
   private static final MethodRewriter SYNCHRONIZER_REWRITER =
       (access, name, descriptor, output) -> new CallRedirector(output, Set.of("nanoTime"));
   private static final MethodRewriter LIBRARY_SYNCHRONIZER_REWRITER =
-      (access, name, descriptor, output) -> new CallRedirector(output, Set.of("nanoTime", "currentTimeMillis"));
+      (access, name, descriptor, output) ->
+          new CallRedirector(output, Set.of("nanoTime", "currentTimeMillis"));
   private static final MethodRewriter SLEEP_REWRITER =
       (access, name, descriptor, output) -> new CallRedirector(output, Set.of());
 

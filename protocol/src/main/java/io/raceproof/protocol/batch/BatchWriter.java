@@ -43,7 +43,9 @@ public final class BatchWriter {
     }
     eventCodec.writeNext(metadata, content, event);
     for (Access access : event.accesses()) {
-      addAccess(AccessRecord.of(event, access));
+      if (!access.resource().isLock()) {
+        addAccess(AccessRecord.of(event, access));
+      }
     }
     for (MessageLink link : event.messages()) {
       messageIds.add(link.messageId());

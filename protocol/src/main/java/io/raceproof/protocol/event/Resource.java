@@ -11,6 +11,16 @@ import io.raceproof.protocol.codec.Hashing;
  * @param field a hash field, set member or column; empty for the whole key
  */
 public record Resource(String store, String key, String field) {
+  /**
+   * The field of a library's lock. Contention for it is no race, so analysis never receives its
+   * accesses; replay orders them like any others.
+   */
+  public static final String LOCK_FIELD = "(lock holder)";
+
+  public boolean isLock() {
+    return field.equals(LOCK_FIELD);
+  }
+
   /** Returns the hash of store and key, which selects the shard. */
   public long hashKey() {
     return Hashing.combineHashes(Hashing.hashText(store), Hashing.hashText(key));

@@ -1,15 +1,16 @@
 package io.raceproof.protocol.redis;
 
 import io.raceproof.protocol.event.AccessType;
+
 /** How an operation on a reentrant lock ended. The access types match a {@code SET NX} lock's. */
 public enum LockOutcome {
   ACQUIRED(AccessType.CLAIM),
   REFUSED(AccessType.FAILED_CLAIM),
-  RELEASED(AccessType.UPDATE),
+  RELEASED(AccessType.DELETE),
   /** An unlock that only lowered the hold count. */
-  STILL_HELD(AccessType.UPDATE),
+  STILL_HELD(AccessType.DELETE),
   /** An unlock by a thread that does not hold the lock, as after its lease has expired. */
-  LOST(AccessType.UPDATE),
+  LOST(AccessType.FAILED_CLAIM),
   INSPECTED(AccessType.READ);
 
   final AccessType accessType;

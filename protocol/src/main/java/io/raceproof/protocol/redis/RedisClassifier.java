@@ -82,6 +82,9 @@ public final class RedisClassifier {
         accesses.add(
             new Access(
                 resource, type, before, type.isWrite() ? summarizeCell(cell.after()) : before));
+      } else if (effect instanceof KeyEffect.LockAccess) {
+        Resource lock = new Resource(store, key.key(), Resource.LOCK_FIELD);
+        accesses.add(new Access(lock, type, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN));
       } else if (effect instanceof KeyEffect.Rename) {
         accesses.add(new Access(key, type, ValueSummary.UNKNOWN, ValueSummary.ABSENT));
 

@@ -2,6 +2,7 @@ package io.raceproof.protocol.redis;
 
 import io.raceproof.protocol.event.AccessType;
 import java.util.List;
+
 /**
  * The commands that stand for Redisson's lock and map scripts in events. No server receives them.
  * They omit the process, thread and request ids, which differ between production and a sandbox.
@@ -10,7 +11,9 @@ public final class RedissonCommands {
   /** {@code key lease-millis [READ]}. Replies nil if acquired, and else with a time to wait. */
   public static final String LOCK = "RLOCK.LOCK";
 
-  /** {@code key [READ]}. Replies 1 if the lock is free, 0 if still held, and nil to a non-holder. */
+  /**
+   * {@code key [READ]}. Replies 1 if the lock is free, 0 if still held, and nil to a non-holder.
+   */
   public static final String UNLOCK = "RLOCK.UNLOCK";
 
   /** {@code key}. Replies 0 or nil to a non-holder. */

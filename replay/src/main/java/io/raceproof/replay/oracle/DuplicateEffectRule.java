@@ -96,7 +96,7 @@ final class DuplicateEffectRule implements HarmRule {
     List<String> bodies =
         calls.stream()
             .flatMap(call -> call.findResponse().stream())
-            .map(response -> Text.decodeBytes(response.body().content()))
+            .map(response -> Text.decodeBytes(response.decodeBody()))
             .distinct()
             .toList();
     boolean sameReceipt =

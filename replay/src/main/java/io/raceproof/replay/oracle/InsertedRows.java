@@ -184,7 +184,7 @@ final class InsertedRows {
   private static boolean isReturnedId(MaskedRun run, int actor, String value) {
     return run.listAnswers(actor).stream()
         .flatMap(answer -> Responses.decodeResponse(answer).stream())
-        .map(response -> Text.decodeBytes(response.body().content()))
+        .map(response -> Text.decodeBytes(response.decodeBody()))
         .anyMatch(body -> run.mask().findGeneratedIds(value).stream().anyMatch(body::contains));
   }
 }

@@ -222,7 +222,7 @@ final class KeyRoles {
         Stream.concat(
                 write.run.listAnswers(actor).stream()
                     .flatMap(answer -> Responses.decodeResponse(answer).stream())
-                    .map(response -> Text.decodeBytes(response.body().content())),
+                    .map(response -> Text.decodeBytes(response.decodeBody())),
                 write
                     .run
                     .streamWrites(actor)

@@ -44,7 +44,7 @@ final class Responses {
     return decodeResponse(operation)
         .map(
             response -> {
-              String body = Text.decodeBytes(response.body().content());
+              String body = Text.decodeBytes(response.decodeBody());
               return response.status()
                   + " "
                   + Text.parseDocument(body)

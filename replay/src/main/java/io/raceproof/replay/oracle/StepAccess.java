@@ -13,12 +13,15 @@ import java.util.List;
 
 /** One access of a run, with its step and the step's index. */
 record StepAccess(int index, RunStep step, Access access) {
+  /** Leaves out locks: an actor that misses one is refused only if it then acts differently. */
   static List<StepAccess> listAll(Run run) {
     List<StepAccess> accesses = new ArrayList<>();
     for (int index = 0; index < run.steps().size(); index++) {
       RunStep step = run.steps().get(index);
       for (Access access : step.event().accesses()) {
-        accesses.add(new StepAccess(index, step, access));
+        if (!access.resource().isLock()) {
+          accesses.add(new StepAccess(index, step, access));
+        }
       }
     }
     return accesses;

@@ -70,10 +70,10 @@ final class Text {
     }
     if (event.kind() == EventKind.CALL) {
       RecordedRequest request = RecordedRequest.decode(operation.request());
-      return request.uri() + " " + decodeBytes(request.body().content());
+      return request.uri() + " " + decodeBytes(request.decodeBody());
     }
     return Responses.decodeResponse(operation)
-        .map(response -> response.status() + " " + decodeBytes(response.body().content()))
+        .map(response -> response.status() + " " + decodeBytes(response.decodeBody()))
         .orElse("");
   }
 
@@ -131,7 +131,7 @@ final class Text {
 
   /** Returns the fields of the query and the body of {@code request}. */
   static List<Field> parseFields(RecordedRequest request) {
-    List<Field> fields = parseFields(decodeBytes(request.body().content()));
+    List<Field> fields = parseFields(decodeBytes(request.decodeBody()));
     int queryIndex = request.uri().indexOf('?');
     if (queryIndex >= 0) {
       fields.addAll(parseFields(request.uri().substring(queryIndex + 1)));

@@ -40,7 +40,7 @@ final class StepText {
                           + (event.kind() == EventKind.CALL ? operation.target() : "")
                           + request.uri()
                           + " "
-                          + request.body().content().toUtf8())
+                          + request.decodeBody().toUtf8())
                       .strip();
                 }));
   }
@@ -59,7 +59,7 @@ final class StepText {
             .orElseGet(
                 () -> {
                   RecordedResponse response = RecordedResponse.decode(operation.response());
-                  return (response.status() + " " + response.body().content().toUtf8()).strip();
+                  return (response.status() + " " + response.decodeBody().toUtf8()).strip();
                 }));
   }
 

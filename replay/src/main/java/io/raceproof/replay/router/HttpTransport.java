@@ -2,6 +2,7 @@ package io.raceproof.replay.router;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.http.GrpcMapping;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -63,6 +64,9 @@ public final class HttpTransport {
       throws IOException {
     try (Socket socket = new Socket(server.getAddress(), server.getPort())) {
       socket.setTcpNoDelay(true);
+      if (GrpcMapping.isGrpc(request.headers())) {
+        return GrpcTransport.sendRequest(socket, request);
+      }
       HttpTransport transport =
           new HttpTransport(socket.getInputStream(), socket.getOutputStream());
       List<HttpHeader> headers = new ArrayList<>(request.headers());

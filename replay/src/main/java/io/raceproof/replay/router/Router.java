@@ -92,6 +92,9 @@ public final class Router {
     Protocol protocol = ProtocolDetector.detectProtocol(prefix);
     if (protocol == Protocol.HTTP) {
       HttpTransport.serveRequests(input, socket.getOutputStream(), destination, callHandler);
+    } else if (protocol == Protocol.GRPC) {
+      GrpcTransport.serveRequests(
+          input, socket.getOutputStream(), destination, callHandler, threads);
     } else if (protocol == Protocol.RABBITMQ) {
       new AmqpTransport().serveConnection(input, socket.getOutputStream());
     } else if (StoreDrivers.findDriver(protocol).isPresent()) {

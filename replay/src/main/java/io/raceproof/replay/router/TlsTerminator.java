@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -39,7 +40,12 @@ final class TlsTerminator {
       factory = createFactory(generateKeyStore(destination));
       factories.put(destination, factory);
     }
-    return factory.createSocket(socket, new ByteArrayInputStream(consumedPrefix), true);
+    SSLSocket plaintext =
+        (SSLSocket) factory.createSocket(socket, new ByteArrayInputStream(consumedPrefix), true);
+    // Only a gRPC client offers HTTP/2 without HTTP/1.1.
+    plaintext.setHandshakeApplicationProtocolSelector(
+        (unused, offered) -> offered.contains("h2") && !offered.contains("http/1.1") ? "h2" : "");
+    return plaintext;
   }
 
   /** The JDK has no API that issues a certificate, but every runtime has keytool. */

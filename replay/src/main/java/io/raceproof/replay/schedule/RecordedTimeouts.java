@@ -1,12 +1,10 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.protocol.event.Access;
-import io.raceproof.protocol.event.Resource;
-import io.raceproof.replay.plan.Events;
-import java.util.Comparator;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.Gate;
@@ -14,6 +12,7 @@ import io.raceproof.replay.store.Expiry;
 import io.raceproof.replay.store.StoreSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
@@ -40,11 +39,12 @@ final class RecordedTimeouts {
     return abandonedLockAttempts.stream()
         .anyMatch(
             recorded ->
-                haveSameTraceAndSite(recorded, command) && listResources(recorded).equals(listResources(command)));
+                haveSameTraceAndSite(recorded, command)
+                    && listKeys(recorded).equals(listKeys(command)));
   }
 
-  private static List<Resource> listResources(Event event) {
-    return event.accesses().stream().map(Access::resource).toList();
+  private static List<Resource> listKeys(Event event) {
+    return event.accesses().stream().map(access -> access.resource().withoutField()).toList();
   }
 
   /** Expires the keys that the waiting {@code command} found expired in production. */

@@ -37,6 +37,7 @@ public final class ScheduleSearch {
                 actor ->
                     IntStream.range(0, operationsByActor.get(actor).size())
                         .mapToObj(index -> new Point(actor, index)))
+            .filter(point -> !isImpliedByAcquisition(getEvent(point)))
             .toList();
     for (Point first : points) {
       for (Point second : points) {
@@ -174,6 +175,12 @@ public final class ScheduleSearch {
     return Stream.of(conflict.first, conflict.second)
         .flatMap(point -> getEvent(point).accesses().stream())
         .allMatch(access -> types.contains(access.type()));
+  }
+
+  /** The order in which actors take a lock decides the order of their other operations on it. */
+  private static boolean isImpliedByAcquisition(Event event) {
+    return event.accesses().stream()
+        .allMatch(access -> access.resource().isLock() && access.type() != AccessType.CLAIM);
   }
 
   private Event getEvent(Point point) {

@@ -2,6 +2,7 @@ package io.raceproof.system.library;
 
 import com.example.redisson.RedissonScenarios;
 import java.util.List;
+
 class RedissonReplayIT extends ScenarioContract {
   RedissonReplayIT() {
     super(RedissonScenarios.BUGS, RedissonScenarios.TWINS);

@@ -1,21 +1,21 @@
 package io.raceproof.system.library;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.system.ServiceFixture;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 /** Pairs of concurrent requests to bugs and correct twins, from the agent to the verdicts. */
 abstract class ScenarioContract extends ServiceFixture {
@@ -34,7 +34,7 @@ abstract class ScenarioContract extends ServiceFixture {
   void confirmsEveryBugAndNoTwin() throws Exception {
     startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
     waitForPort(redisPort);
-    startService(writeConfiguration("cluster", Map.of()));
+    startServices();
 
     await()
         .atMost(TIMEOUT)
@@ -53,14 +53,22 @@ abstract class ScenarioContract extends ServiceFixture {
     checkReports();
   }
 
+  void startServices() throws IOException {
+    startService(writeConfiguration("cluster", Map.of()));
+  }
+
   void checkReports() throws IOException {}
 
   private void sendRequestPairs() {
     int id = nextId++;
     List<CompletableFuture<HttpResponse<Void>>> responses =
         Stream.concat(bugs.stream(), twins.stream())
-            .map(scenario -> URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
-            .map(uri -> HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
+            .map(
+                scenario ->
+                    URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
+            .map(
+                uri ->
+                    HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
             .flatMap(request -> Stream.of(request, request))
             .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
             .toList();

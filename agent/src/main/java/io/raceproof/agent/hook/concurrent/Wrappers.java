@@ -7,9 +7,13 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
-/** Finds the task inside the wrappers of OpenTelemetry's agent and of Spring's scheduler. */
+/**
+ * Finds the task inside the wrappers of OpenTelemetry's agent, of gRPC and of Spring's scheduler.
+ */
 final class Wrappers {
-  private static final String[] AGENT_PREFIXES = {"io.opentelemetry.javaagent."};
+  private static final String[] CONTEXT_PREFIXES = {
+    "io.opentelemetry.javaagent.", "io.grpc.Context$"
+  };
   private static final String[] JOB_PREFIXES = {
     "io.opentelemetry.javaagent.", "org.springframework.scheduling."
   };
@@ -28,11 +32,9 @@ final class Wrappers {
 
   private Wrappers() {}
 
-  /**
-   * Returns the object that was submitted, which is {@code function} unless an agent wrapped it.
-   */
+  /** Returns the object that was submitted, which is {@code function} unless a context wraps it. */
   static Object unwrapFunction(Object function) {
-    return unwrapAll(function, AGENT_PREFIXES);
+    return unwrapAll(function, CONTEXT_PREFIXES);
   }
 
   /** Returns the innermost task of a scheduled job. */

@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
+
 /**
  * Makes strings in the encodings of Redisson's codecs recognizable for redaction. Kryo, the default
  * codec, marks the last character of a short ASCII string by setting its high bit.

@@ -1,16 +1,15 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.context.Tracer;
-import io.raceproof.protocol.event.Site;
-import java.util.Objects;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.redis.CommandTable;
 import io.raceproof.protocol.redis.KeyEffect;
 import io.raceproof.protocol.redis.PreImageProbe;
@@ -23,6 +22,7 @@ import io.raceproof.protocol.redis.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,10 @@ final class CommandCall implements RedisCall {
     Arrays.setAll(
         keyHashes,
         index -> RedisClassifier.createResource(endpoint.store(), keys.get(index)).hashKey());
-    Command step = site == null ? Command.begin(keyHashes) : Command.beginAt(Objects.requireNonNull(Tracer.getCurrentTask()), site, keyHashes);
+    Command step =
+        site == null
+            ? Command.begin(keyHashes)
+            : Command.beginAt(Objects.requireNonNull(Tracer.getCurrentTask()), site, keyHashes);
     if (step == null) {
       return null;
     }

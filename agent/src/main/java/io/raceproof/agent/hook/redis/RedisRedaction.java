@@ -1,12 +1,12 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.protocol.redis.RedissonCommands;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.protocol.redis.RedissonCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Redacts commands and replies, treating hash and stream fields by their names. */
 final class RedisRedaction {
   private static final Set<String> FIELD_WRITES =
-      Set.of("HSET", "HMSET", "HSETNX", "HSETEX", "XADD", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT);
+      Set.of(
+          "HSET",
+          "HMSET",
+          "HSETNX",
+          "HSETEX",
+          "XADD",
+          RedissonCommands.PUT,
+          RedissonCommands.PUT_IF_ABSENT);
 
   /** The commands that reply with the value of the field in their second argument. */
   private static final Set<String> FIELD_READS =
@@ -95,9 +102,12 @@ final class RedisRedaction {
 
   Bytes redactBytes(@Nullable Bytes name, Bytes value) {
     return Bytes.wrap(
-        CodecStrings.redactSegments(value.unwrap(), segment -> name == null || name.length() > MAX_FIELD_NAME_LENGTH
-            ? redactor.redactValue(segment)
-            : redactor.redactField(CodecStrings.decodeName(name), segment)));
+        CodecStrings.redactSegments(
+            value.unwrap(),
+            segment ->
+                name == null || name.length() > MAX_FIELD_NAME_LENGTH
+                    ? redactor.redactValue(segment)
+                    : redactor.redactField(CodecStrings.decodeName(name), segment)));
   }
 
   private static RedisValue mapElements(

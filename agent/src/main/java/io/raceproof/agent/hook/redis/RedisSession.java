@@ -1,8 +1,8 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.protocol.event.Site;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.redis.CommandTable;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisPoll;

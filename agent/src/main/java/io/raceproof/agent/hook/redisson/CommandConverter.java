@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.redisson;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedissonCommands;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import io.raceproof.protocol.redis.RedisCommand;
 
 /** Converts Redisson's commands to the ones that events hold. Thread-safe. */
 final class CommandConverter {
@@ -96,7 +96,9 @@ final class CommandConverter {
     if (script.contains("KEYS[1], ARGV[2], 1)")) {
       return RedisCommand.of(RedissonCommands.LOCK, key, parameters[argumentIndex], mode);
     }
-    return script.contains("'hincrby'") ? RedisCommand.of(RedissonCommands.UNLOCK, key, mode) : null;
+    return script.contains("'hincrby'")
+        ? RedisCommand.of(RedissonCommands.UNLOCK, key, mode)
+        : null;
   }
 
   private static boolean isLockHolder(@Nullable Object parameter) {

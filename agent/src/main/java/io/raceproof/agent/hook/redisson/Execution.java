@@ -4,6 +4,7 @@ import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.redis.CommandTable;
+import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import io.raceproof.protocol.redis.RedisCommand;
 import org.redisson.client.RedisClient;
 import org.redisson.client.protocol.CommandData;
 
@@ -23,7 +23,8 @@ final class Execution {
   private static final RedisCommand MULTI = RedisCommand.of("MULTI");
   private static final RedisCommand EXEC = RedisCommand.of("EXEC");
   private static final WeakIdentityMap<Object, Execution> BY_EXECUTOR = new WeakIdentityMap<>();
-  private static final WeakIdentityMap<RedisClient, RedisSession> SESSIONS = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<RedisClient, RedisSession> SESSIONS =
+      new WeakIdentityMap<>();
   private static final WeakIdentityMap<Object, Map<RedisClient, Transaction>> TRANSACTIONS =
       new WeakIdentityMap<>();
 
@@ -59,7 +60,8 @@ final class Execution {
     return first;
   }
 
-  @Nullable PendingCall beginCommand(RedisClient server, RedisCommand command, Object[] parameters) {
+  @Nullable PendingCall beginCommand(
+      RedisClient server, RedisCommand command, Object[] parameters) {
     RedisSession session;
     if (transactions != null) {
       Transaction transaction = transactions.computeIfAbsent(server, Execution::openTransaction);

@@ -8,6 +8,7 @@ import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.redis.RedisCommand;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The task and site that a command belongs to. Redisson continues some operations from the previous
  * command's completion on an event loop, as after NOSCRIPT; such a command inherits the issuer.

@@ -1,23 +1,23 @@
 package io.raceproof.agent.hook.redisson;
 
-import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.protocol.redis.RedisScripts;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisScripts;
 import io.raceproof.protocol.redis.RedisValue;
 import io.raceproof.protocol.redis.Resp;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.netty.buffer.ByteBufInputStream;
-import io.raceproof.protocol.redis.RedisCommand;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 import org.redisson.client.RedisConnection;
 import org.redisson.client.RedisTimeoutException;
 import org.redisson.client.codec.ByteArrayCodec;
@@ -92,7 +92,8 @@ final class PendingCall {
     CompletableFuture<Void> gate = call.passGate();
     result.whenComplete((value, failure) -> endCall(failure));
     // Blocking the caller keeps its commands in order, but an event loop must never block.
-    if (gate.isDone() || !(call.isPoll() || Thread.currentThread() instanceof FastThreadLocalThread)) {
+    if (gate.isDone()
+        || !(call.isPoll() || Thread.currentThread() instanceof FastThreadLocalThread)) {
       gate.join();
       return false;
     }
@@ -121,7 +122,9 @@ final class PendingCall {
     }
     ended = true;
     List<RedisValue> received = Arrays.asList(replies);
-    if (replies.length == 1 && RedisScripts.isMissingScript(replies[0]) && !AgentRuntime.getBackend().isReplay()) {
+    if (replies.length == 1
+        && RedisScripts.isMissingScript(replies[0])
+        && !AgentRuntime.getBackend().isReplay()) {
       call.discardCall();
     } else if (!received.contains(null)) {
       call.completeCall(replies.length == 1 ? received.get(0) : new RedisValue.Array(received));

@@ -1,18 +1,18 @@
 package io.raceproof.agent.hook.redisson;
 
-import io.raceproof.agent.hook.redis.RedisSession;
 import io.netty.buffer.ByteBuf;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.State;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
-import org.jspecify.annotations.Nullable;
-import io.raceproof.agent.weave.Advice.Field;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 import org.redisson.client.RedisClient;
 import org.redisson.client.RedisConnection;
 import org.redisson.client.protocol.CommandData;
@@ -99,7 +99,8 @@ final class RedissonAdvice {
 
   @Before(
       type = "org.redisson.client.handler.CommandDecoder",
-      method = "decode(Lio/netty/buffer/ByteBuf;Lorg/redisson/client/protocol/CommandData;Ljava/util/List;")
+      method =
+          "decode(Lio/netty/buffer/ByteBuf;Lorg/redisson/client/protocol/CommandData;Ljava/util/List;")
   static void readReply(
       @Argument(0) ByteBuf input,
       @Argument(1) @Nullable CommandData<?, ?> command,
@@ -118,7 +119,9 @@ final class RedissonAdvice {
   }
 
   /** Older versions do not wait on a {@code CompletableFuture}. */
-  @After(type = "org.redisson.command.CommandAsyncService", method = {"get(", "getInterrupted("})
+  @After(
+      type = "org.redisson.command.CommandAsyncService",
+      method = {"get(", "getInterrupted("})
   static void startDelivery() {
     RedisSession.startPendingDelivery();
   }

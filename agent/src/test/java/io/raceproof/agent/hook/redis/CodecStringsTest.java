@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.redis;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.raceproof.agent.redact.Redactor;
@@ -11,8 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.redisson.client.codec.Codec;
 import org.redisson.codec.Kryo5Codec;
 
@@ -38,8 +38,7 @@ class CodecStringsTest {
   @Test
   void decodesFieldNames() throws IOException {
     assertThat(
-            Stream.of(
-                Bytes.wrap(encodeValue("cvv")), Bytes.ofUtf8("\"cvv\""), Bytes.ofUtf8("cvv")))
+            Stream.of(Bytes.wrap(encodeValue("cvv")), Bytes.ofUtf8("\"cvv\""), Bytes.ofUtf8("cvv")))
         .map(CodecStrings::decodeName)
         .containsOnly("cvv");
   }

@@ -1,32 +1,28 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.testing.RedisProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.RedisProcess;
 import io.raceproof.agent.testing.SerialGateHost;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.io.LoopbackPorts;
+import io.raceproof.protocol.gate.AgentMessage.GateReached;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.Resp;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import io.raceproof.protocol.gate.AgentMessage.GateReached;
 
 /** The contract of every Redis client hook, against a real server and the shaded agent. */
 abstract class RedisClientContract {
@@ -53,7 +49,6 @@ abstract class RedisClientContract {
       unwatched = jvm.getUnwatched();
       assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
     }
-
   }
 
   abstract int getExpectedPollCount();
@@ -64,7 +59,7 @@ abstract class RedisClientContract {
 
   @AfterParameterizedClassInvocation(injectArguments = false)
   static void stopServer() {
-    redis.destroyForcibly().onExit().join();
+    redis.close();
   }
 
   @Test
@@ -113,5 +108,4 @@ abstract class RedisClientContract {
                     : element)
         .collect(Collectors.joining(File.pathSeparator));
   }
-
 }

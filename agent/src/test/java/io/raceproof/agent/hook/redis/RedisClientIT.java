@@ -3,32 +3,21 @@ package io.raceproof.agent.hook.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.redis.RedisApplication;
-import io.raceproof.agent.testing.InstrumentedJvm;
 import io.raceproof.agent.testing.RedisProcess;
-import io.raceproof.agent.testing.SerialGateHost;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.gate.AgentMessage.GateReached;
-import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
-import io.raceproof.protocol.redis.Resp;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -68,10 +57,8 @@ class RedisClientIT extends RedisClientContract {
             buildClassPath(library, version),
             RedisApplication.class.getName(),
             library,
-uri));
+            uri));
   }
-
-
 
   @Override
   int getExpectedPollCount() {
@@ -151,7 +138,4 @@ uri));
             findCommand("INCR shipped").position().traceId(),
             findCommand("INCR notified").position().traceId());
   }
-
-
-
 }

@@ -1,11 +1,13 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.testing.RedisProcess;
-import io.raceproof.protocol.event.EventKind;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.example.redis.RedisApplication;
 import com.example.redis.RedissonApplication;
+import io.raceproof.agent.testing.RedisProcess;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisSeedHints;
 import io.raceproof.protocol.redis.RedisText;
@@ -18,7 +20,6 @@ import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The empty version is the one on the test class path. */
 @ParameterizedClass
@@ -77,11 +78,10 @@ class RedissonIT extends RedisClientContract {
         .containsExactly(
             "[RLOCK.LOCK lock 90000] CLAIM",
             "[RLOCK.LOCK lock 90000] CLAIM while locked",
-            "[RLOCK.LOCK lock 90000] FAILED_CLAIM while locked"
-                .replace("90000", version.equals("3.11.6") ? "30000" : "90000"),
-            "[RLOCK.UNLOCK lock] UPDATE while locked",
+            "[RLOCK.LOCK lock 30000] FAILED_CLAIM while locked",
+            "[RLOCK.UNLOCK lock] DELETE while locked",
             "[RLOCK.ISHELD lock] READ while locked",
-            "[RLOCK.UNLOCK lock] UPDATE while locked",
+            "[RLOCK.UNLOCK lock] DELETE while locked",
             "[EXISTS lock] READ");
   }
 
@@ -91,11 +91,11 @@ class RedissonIT extends RedisClientContract {
         .map(RedissonIT::describeLockCommand)
         .containsExactly(
             "[RLOCK.LOCK fair 30000] CLAIM",
-            "[RLOCK.UNLOCK fair] UPDATE while locked",
+            "[RLOCK.UNLOCK fair] DELETE while locked",
             "[RLOCK.LOCK shared 30000 READ] CLAIM",
-            "[RLOCK.UNLOCK shared READ] UPDATE while locked",
+            "[RLOCK.UNLOCK shared READ] DELETE while locked",
             "[RLOCK.LOCK shared 30000] CLAIM",
-            "[RLOCK.UNLOCK shared] UPDATE while locked");
+            "[RLOCK.UNLOCK shared] DELETE while locked");
   }
 
   @Test
@@ -121,7 +121,9 @@ class RedissonIT extends RedisClientContract {
     return events.stream()
         .filter(
             event ->
-                event.site().frames().stream().map(CodeFrame::methodName).anyMatch(methodName::equals))
+                event.site().frames().stream()
+                    .map(CodeFrame::methodName)
+                    .anyMatch(methodName::equals))
         .toList();
   }
 

@@ -1,17 +1,20 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.testing.RedisProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.RedisProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class UnsupportedRedissonIT {
   @Test
   void reportsTheVersionAndLeavesTheApplicationWorking(@TempDir Path directory) throws IOException {
-    try (RedisProcess redis = new RedisProcess(directory); InstrumentedJvm jvm = new InstrumentedJvm(RedissonIT.listArguments("3.10.7", redis.getPort()))) {
+    try (RedisProcess redis = new RedisProcess(directory);
+        InstrumentedJvm jvm =
+            new InstrumentedJvm(RedissonIT.listArguments("3.10.7", redis.getPort()))) {
       assertThat(jvm.waitForExit()).isEmpty();
       assertThat(jvm.getUnwatched().toString()).contains("redisson", "unsupported version");
     }

@@ -1,12 +1,12 @@
 package io.raceproof.replay.store.redis;
 
-import io.raceproof.protocol.redis.LockOutcome;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.redis.Cell;
 import io.raceproof.protocol.redis.KeyEffect;
+import io.raceproof.protocol.redis.LockOutcome;
 import io.raceproof.protocol.redis.RedisClassifier;
 import io.raceproof.replay.store.Expiry;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.raceproof.replay.store.redis;
 
-import io.raceproof.protocol.redis.RedissonCommands;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -14,6 +13,7 @@ import io.raceproof.protocol.redis.RedisIdentity;
 import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.protocol.redis.RedissonCommands;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.run.StoredValue;
 import io.raceproof.replay.store.PrivateStore;
@@ -181,7 +181,9 @@ final class RedisStore implements PrivateStore {
       if (!value.elements().isEmpty() && !RedissonCommands.isAuxiliaryKey(key.name().toUtf8())) {
         entries.add(
             new StoreState.Entry(
-                getResource(key), locks.maskHolder(key, value), server.executeOnKey("PTTL", key).asLong() > 0));
+                getResource(key),
+                locks.maskHolder(key, value),
+                server.executeOnKey("PTTL", key).asLong() > 0));
       }
     }
     return entries;

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+
 /** What recorded commands show of Redisson's locks. Immutable. */
 final class RedissonLocks {
   /** The hash field of a holder that is not part of the replay. */

@@ -1,0 +1,80 @@
+package io.raceproof.agent.hook.grpc;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.raceproof.protocol.protobuf.MessageSchema;
+import io.raceproof.protocol.protobuf.MessageSchema.Kind;
+import io.raceproof.protocol.protobuf.MessageSchema.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a schema from the descriptors in generated classes, nearest types first. Used once. */
+final class DescriptorReader {
+  private final List<Object> descriptors = new ArrayList<>();
+
+  private DescriptorReader() {}
+
+  static MessageSchema readSchema(@Nullable Object prototype) {
+    if (!(prototype instanceof Message message)) {
+      return MessageSchema.UNKNOWN;
+    }
+    DescriptorReader reader = new DescriptorReader();
+    reader.descriptors.add(message.getDescriptorForType());
+    List<Map<Integer, Member>> types = new ArrayList<>();
+    while (types.size() < reader.descriptors.size()) {
+      types.add(reader.readMembers(reader.descriptors.get(types.size())));
+    }
+    return new MessageSchema(types);
+  }
+
+  private Map<Integer, Member> readMembers(Object descriptor) {
+    Map<Integer, Member> members = new LinkedHashMap<>();
+    if (descriptor instanceof Descriptor message) {
+      for (FieldDescriptor field : message.getFields()) {
+        members.put(
+            field.getNumber(),
+            new Member(field.getName(), getKind(field), findTypeIndex(field), field.isRepeated()));
+      }
+    } else {
+      for (EnumValueDescriptor constant : ((EnumDescriptor) descriptor).getValues()) {
+        members.put(constant.getNumber(), new Member(constant.getName(), Kind.INTEGER, 0, false));
+      }
+    }
+    return members;
+  }
+
+  private int findTypeIndex(FieldDescriptor field) {
+    Object type =
+        switch (getKind(field)) {
+          case MESSAGE, MAP -> field.getMessageType();
+          case ENUM -> field.getEnumType();
+          default -> descriptors.get(0);
+        };
+    if (!descriptors.contains(type)) {
+      descriptors.add(type);
+    }
+    return descriptors.indexOf(type);
+  }
+
+  private static Kind getKind(FieldDescriptor field) {
+    return switch (field.getType()) {
+      case INT32, INT64, UINT32, UINT64 -> Kind.INTEGER;
+      case SINT32, SINT64 -> Kind.ZIGZAG;
+      case BOOL -> Kind.BOOLEAN;
+      case ENUM -> Kind.ENUM;
+      case FIXED32, SFIXED32 -> Kind.FIXED32;
+      case FIXED64, SFIXED64 -> Kind.FIXED64;
+      case FLOAT -> Kind.FLOAT;
+      case DOUBLE -> Kind.DOUBLE;
+      case STRING -> Kind.STRING;
+      case BYTES, GROUP -> Kind.BYTES;
+      case MESSAGE -> field.isMapField() ? Kind.MAP : Kind.MESSAGE;
+    };
+  }
+}
