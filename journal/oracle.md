@@ -82,3 +82,17 @@ quantity ends at its original value, and a flag does not. The altered run only c
 Left as they are: a double booking by `GET`, which looks like a cache fill, and one whose refusal answers exactly like a success. Two
 flows labelled correct are still reported, and the labels are doubtful: a rename that loses one increment of a version number, and a
 rename that also stores the new name in a second key.
+
+A second set combined 28 flows with 18 of the styles: 181 of 216 bugs, and 11 false reports on 288 correct flows.
+
+| Failure | Count | Principle |
+|---|---|---|
+| A webhook and a redirect both mark an order paid, in a delimited, XML or gzip value | 4 false | gzip is decompressed. In other formats, the same new word in both values shows the same change |
+| Durations again: the first fix masked the command, but a sum carries data | 4 false | Ask whether the field is noisy, not whether its value is masked |
+| The last outcome, noted by two different users | 2 false | An unread word that both would write is nobody's gain |
+| Write skew in which both keys end with the same value | 17 missed | Each changes a cell that the other only checks |
+| A duplicate entry in a list of payments that nobody reads | 18 missed | Unchanged: an order's history looks the same, so it needs a declaration |
+
+A rerun showed one more false report, by chance. A correct spin lock stored whether it had waited, and the same handler filled an
+unrelated cache. The stale check was real and so was the novel value, but one did not cause the other. A value that no request stores
+alone is now evidence only in the checked key.

@@ -105,7 +105,8 @@ final class Comparison {
                         .isPresent());
   }
 
-  private boolean isUnreadNote(Cell cell) {
+  /** Whether {@code cell} holds words that no actor reads, such as the last outcome. */
+  boolean isUnreadNote(Cell cell) {
     return !cell.counted()
         && !Text.containsDigit(suspect.cells().getValue(cell))
         && suspect

@@ -43,8 +43,24 @@ record Contender(
             after,
             leading,
             following,
-            comparison.listGains(actor, other),
+            comparison.listGains(actor, other).stream()
+                .filter(cell -> !isSharedNote(comparison, cell, other))
+                .toList(),
             promisedSuccess));
+  }
+
+  /**
+   * Whether {@code other} alone leaves the same note in {@code cell}, so that it is nobody's gain.
+   */
+  private static boolean isSharedNote(Comparison comparison, Cell cell, int other) {
+    return comparison.isUnreadNote(cell)
+        && comparison
+            .findRun(List.of(other))
+            .filter(
+                solo ->
+                    solo.findLastWrite(cell).isPresent()
+                        && solo.cells().agreesOn(cell, comparison.suspect().cells()))
+            .isPresent();
   }
 
   private static List<String> listCodes(Comparison comparison, MaskedRun run, int actor) {
@@ -52,6 +68,11 @@ record Contender(
         .flatMap(answer -> Responses.streamCodes(answer, run.mask()))
         .filter(token -> token.matches("[01]") || !comparison.inputs().isRequestToken(token))
         .toList();
+  }
+
+  /** Whether the actor skips a mutation when it follows. */
+  boolean backsOff() {
+    return !following.actions().containsAll(leading.actions());
   }
 
   boolean hasGain() {

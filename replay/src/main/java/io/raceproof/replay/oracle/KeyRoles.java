@@ -170,7 +170,7 @@ final class KeyRoles {
   /** Whether code that times itself added an amount that changes with the clock. */
   private static boolean addsDuration(RunAccess increment) {
     return increment.run.measuresDuration(increment.access.getActor())
-        && increment.run.maskCommand(increment.access).strip().endsWith(ValueMask.ID);
+        && increment.run.mask().isNoisyNumber(increment.access.getName());
   }
 
   private static boolean isDelivery(StepAccess access) {

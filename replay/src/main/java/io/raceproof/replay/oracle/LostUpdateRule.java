@@ -123,8 +123,11 @@ final class LostUpdateRule implements HarmRule {
     boolean unaware = comparison.awareness().areMutuallyUnaware(reader, writer);
     if (!overwrite.isReadModifyWrite()) {
       // A total or mirror, computed from another key, replaced a fresher one.
-      return novelCell.filter(
-          cell -> unaware && comparison.roles().isOrderSensitive(cell.getKey()));
+      boolean backsOff =
+          Contender.find(comparison, reader, writer).filter(Contender::backsOff).isPresent();
+      return novelCell
+          .filter(cell -> unaware && comparison.roles().isOrderSensitive(cell.getKey()))
+          .filter(cell -> !backsOff || !comparison.isUnreadNote(cell));
     }
     return comparison
         .findWrongCell(overwritten)

@@ -50,10 +50,13 @@ final class NoiseMask {
    */
   private final Set<String> numberNames = new HashSet<>();
 
+  /** The names of values that are noisy but also carry data. */
+  private final Set<String> dataNames = new HashSet<>();
+
   NoiseMask(List<Repetition> repetitions) {
     Set<String> soloNames = new HashSet<>();
     Set<String> soloTexts = new HashSet<>();
-    Set<String> dataNames = new HashSet<>();
+
     for (Repetition repetition :
         repetitions.stream()
             .sorted(Comparator.comparing(each -> each.original().actorOrder().size()))
@@ -75,7 +78,6 @@ final class NoiseMask {
         }
       }
     }
-    numberNames.removeAll(dataNames);
   }
 
   String maskText(String text, Inputs inputs) {
@@ -92,6 +94,11 @@ final class NoiseMask {
         .replaceAll(match -> Matcher.quoteReplacement(maskWord(words.next(), inputs)));
   }
 
+  /** Whether a number that is stored under {@code name} changes between repetitions. */
+  boolean isNoisyNumber(String name) {
+    return numberNames.contains(findName(name, ""));
+  }
+
   /** Returns the tokens of {@code text} that this mask replaces. */
   Stream<String> streamMaskedTokens(String text, Inputs inputs) {
     Set<String> keptTokens = Text.splitTokens(maskText(text, inputs)).collect(Collectors.toSet());
@@ -100,7 +107,9 @@ final class NoiseMask {
 
   private String maskWord(Word word, Inputs inputs) {
     if (word.isAmount()) {
-      return numberNames.contains(word.name) ? ValueMask.ID : word.text;
+      return (numberNames.contains(word.name) && !dataNames.contains(word.name))
+          ? ValueMask.ID
+          : word.text;
     }
     return replacements.getOrDefault(
         word.text,

@@ -24,18 +24,21 @@ final class StaleCheckRule implements HarmRule {
                         .flatMap(
                             reader ->
                                 Contender.find(comparison, stale.getWriter(), stale.getReader())
-                                    .flatMap(writer -> judgePair(comparison, reader, writer)))));
+                                    .flatMap(
+                                        writer ->
+                                            judgePair(comparison, stale.read(), reader, writer)))));
   }
 
   private static Optional<Judgment> judgePair(
-      Comparison comparison, Contender first, Contender second) {
+      Comparison comparison, StepAccess check, Contender first, Contender second) {
     if (!first.decidesDifferently() && !second.decidesDifferently()) {
       return Optional.empty();
     }
     Transition transition = new Transition(comparison, first, second);
     Optional<Cell> wrongCell =
         comparison.listNovelCells().stream()
-            .filter(cell -> !transition.isIncidental(cell))
+            .filter(
+                cell -> !transition.isIncidental(cell) && !transition.notesContention(cell, check))
             .findFirst()
             .or(() -> findOmittedStep(comparison, first, second));
     if (wrongCell.isPresent()) {

@@ -12,7 +12,9 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.redis.RedisRequest;
 import io.raceproof.protocol.serial.JavaSerialization;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** Splits keys and values of any encoding into comparable tokens. */
 final class Text {
@@ -33,14 +36,32 @@ final class Text {
   private static final Pattern PAIR_SEPARATOR = Pattern.compile("[&;,|]");
   private static final Pattern PAIR = Pattern.compile("([\\w.-]{1,40})=([^=]*)");
 
+  private static final int MAX_DECOMPRESSED_BYTES = 1 << 20;
+
   private Text() {}
 
   /**
-   * Decodes one character for each byte, so that distinct binary values stay distinct. A
-   * Java-serialized object becomes JSON first.
+   * Decodes one character for each byte, so that distinct binary values stay distinct. A gzip
+   * stream is decompressed, and a Java-serialized object becomes JSON first.
    */
   static String decodeBytes(Bytes bytes) {
-    return new String(JavaSerialization.convertToJson(bytes).unwrap(), StandardCharsets.ISO_8859_1);
+    return new String(
+        JavaSerialization.convertToJson(decompressGzip(bytes)).unwrap(),
+        StandardCharsets.ISO_8859_1);
+  }
+
+  /** Returns {@code bytes} unchanged unless they are a gzip stream of limited size. */
+  private static Bytes decompressGzip(Bytes bytes) {
+    byte[] array = bytes.unwrap();
+    if (array.length < 2 || array[0] != 0x1f || array[1] != (byte) 0x8b) {
+      return bytes;
+    }
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(array))) {
+      byte[] content = input.readNBytes(MAX_DECOMPRESSED_BYTES);
+      return input.read() < 0 ? Bytes.wrap(content) : bytes;
+    } catch (IOException notGzip) {
+      return bytes;
+    }
   }
 
   /** Decodes the request of a command or delivery, without RESP's length prefixes. */

@@ -1,9 +1,11 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.AccessType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,7 +41,9 @@ final class Transition {
    */
   boolean isIncidental(Cell cell) {
     if (endsAsInBothBaselines(cell)) {
-      return first.after().streamWrites(cell).anyMatch(first::isAddedAction) || cell.isEffect();
+      return first.after().streamWrites(cell).anyMatch(first::isAddedAction)
+          || cell.isEffect()
+          || (first.backsOff() && comparison.isUnreadNote(cell));
     }
     return convergentCells.stream()
             .anyMatch(convergent -> convergent.getKey().equals(cell.getKey()))
@@ -47,6 +51,27 @@ final class Transition {
             .suspect()
             .streamWrites(cell)
             .allMatch(write -> write.access().isUnitIncrement());
+  }
+
+  /**
+   * Whether an actor stored in {@code cell} what neither stores alone, such as a count of attempts,
+   * outside the key of {@code check}. Acting on a stale check as if alone cannot explain that.
+   */
+  boolean notesContention(Cell cell, StepAccess check) {
+    MaskedRun suspect = comparison.suspect();
+    return !suspect.maskKey(check).equals(cell.getKey())
+        && suspect.cells().contains(cell)
+        && suspect
+            .findLastWrite(cell)
+            .filter(
+                write ->
+                    write.getType() != AccessType.INCREMENT && write.getType() != AccessType.UPDATE)
+            .isPresent()
+        && Stream.of(first, second)
+            .map(contender -> contender.baseline().cells())
+            .noneMatch(
+                alone ->
+                    cell.counted() ? alone.contains(cell) : alone.agreesOn(cell, suspect.cells()));
   }
 
   /** Whether the two actors' gains contradict each other. */
@@ -60,14 +85,50 @@ final class Transition {
                         || comparison
                             .roles()
                             .isDeclared(cell.getKey(), ResourceDeclaration.Kind.BUSINESS))
-        || !Collections.disjoint(generalizeGains(first), generalizeGains(second))) {
+        || !Collections.disjoint(generalizeGains(first), generalizeGains(second))
+        || (changesCheckedCell(first, second) && changesCheckedCell(second, first))) {
       return true;
     }
     // The same code run twice competes only if it stores whom it ran for, as a seat stores its
     // holder.
     return first.leading().collectCode().equals(second.leading().collectCode())
         ? gains.stream().anyMatch(this::identifiesRequest)
-        : convergentCells.isEmpty();
+        : convergentCells.isEmpty() && gains.stream().noneMatch(this::getsSameWord);
+  }
+
+  /**
+   * Write skew: {@code writer} gains a cell that {@code reader} only checks, in a key that they do
+   * not change alike.
+   */
+  private boolean changesCheckedCell(Contender writer, Contender reader) {
+    MaskedRun suspect = comparison.suspect();
+    return writer.gains().stream()
+        .filter(
+            cell ->
+                convergentCells.stream()
+                    .noneMatch(convergent -> convergent.getKey().equals(cell.getKey())))
+        .filter(
+            cell ->
+                suspect.streamWrites(cell).allMatch(write -> write.getActor() == writer.actor()))
+        .anyMatch(
+            cell ->
+                suspect
+                    .streamAccesses(reader.actor())
+                    .anyMatch(read -> read.isPlainRead() && suspect.coversCell(read, cell)));
+  }
+
+  /** Whether both actors put the same new word into a value whose format has no known fields. */
+  private boolean getsSameWord(Cell cell) {
+    Function<MaskedRun, Set<String>> words =
+        run ->
+            Text.splitTokens(run.cells().getValue(cell).replaceAll("<(id|time[-+0-9]*)>", ""))
+                .filter(token -> token.matches("\\D{3,}"))
+                .collect(Collectors.toSet());
+    Set<String> seedWords = words.apply(comparison.seed());
+    Set<String> secondWords = words.apply(second.baseline());
+    return !secondWords.containsAll(seedWords)
+        && words.apply(first.baseline()).stream()
+            .anyMatch(word -> secondWords.contains(word) && !seedWords.contains(word));
   }
 
   private boolean endsAsInBothBaselines(Cell cell) {
@@ -80,6 +141,7 @@ final class Transition {
   private boolean isContradicted(Cell cell) {
     Cells seed = comparison.seed().cells();
     return seed.contains(cell)
+        && !getsSameWord(cell)
         && !seed.getValue(cell).isEmpty()
         && Stream.of(seed, first.baseline().cells(), second.baseline().cells())
                 .map(cells -> cells.getValue(cell))

@@ -98,6 +98,10 @@ final class ValueMask {
     return matcher.replaceAll(match -> Matcher.quoteReplacement(maskToken(matcher)));
   }
 
+  boolean isNoisyNumber(String name) {
+    return noise.isNoisyNumber(name);
+  }
+
   String maskBytes(Bytes bytes) {
     return maskText(Text.decodeBytes(bytes));
   }

@@ -259,6 +259,20 @@ final class CheckScenarios {
                       ? "refused"
                       : "left " + client.increment(account + ":u1", -100);
                 }),
+        createBug("write skew that stores equal values", Harm.STALE_CHECK)
+            .withValue("shift:d1:lead", "on")
+            .withValue("shift:d1:deputy", "on")
+            .withRequests(
+                "/leave?shift=d1&user=",
+                USERS,
+                (client, user) -> {
+                  List<String> keys = List.of("shift:d1:lead", "shift:d1:deputy");
+                  if (client.get(keys.get(1 - USERS.indexOf(user))).equals("off")) {
+                    return "refused";
+                  }
+                  client.set(keys.get(USERS.indexOf(user)), "off");
+                  return "ok";
+                }),
         createTwin("display during a transfer")
             .withValue("checking:u1", 60)
             .withRequest(

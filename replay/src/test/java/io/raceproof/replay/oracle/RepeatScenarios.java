@@ -47,12 +47,16 @@ final class RepeatScenarios {
                   }
                   return referrer == null ? user : referrer;
                 }),
-        ModelScenario.createTwin("repeated cancellation notes its last outcome")
+        ModelScenario.createTwin("webhook and redirect on a delimited value")
+            .withValue("order:o1", "open|none")
+            .withRequest("/webhook?order=o1", client -> markPaid(client, "webhook"))
+            .withRequest("/redirect?order=o1", client -> markPaid(client, "redirect")),
+        ModelScenario.createTwin("cancellation notes its last outcome")
             .withValue("order:o1", "open")
             .withRequests(
-                "/cancel?order=",
-                List.of("o1", "o1"),
-                (client, order) -> {
+                "/cancel?order=o1&user=",
+                USERS,
+                (client, user) -> {
                   boolean open = client.get("order:o1").equals("open");
                   if (open) {
                     client.set("order:o1", "cancelled");
@@ -60,6 +64,14 @@ final class RepeatScenarios {
                   client.set("outcome:o1", open ? "done" : "skipped");
                   return open ? "cancelled" : "already cancelled";
                 }));
+  }
+
+  private static String markPaid(ModelClient client, String source) {
+    if (!client.get("order:o1").startsWith("open")) {
+      return "too late";
+    }
+    client.set("order:o1", "paid|" + source);
+    return "paid";
   }
 
   private static String updateIfPositive(

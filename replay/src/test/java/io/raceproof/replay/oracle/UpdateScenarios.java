@@ -64,6 +64,24 @@ final class UpdateScenarios {
                     client.increment("retries:s1", 1);
                   }
                 }),
+        createTwin("count of attempts beside an unrelated cache fill")
+            .withValue("stock:s1", 50)
+            .withRequests(
+                "/buy?sku=s1&order=",
+                ORDERS,
+                (client, order) -> {
+                  if (client.get("flags") == null) {
+                    client.set("flags", "none");
+                  }
+                  int attemptCount = 1;
+                  for (long stock = client.getNumber("stock:s1");
+                      !client.compareAndSet("stock:s1", stock, stock - 1);
+                      stock--) {
+                    attemptCount++;
+                  }
+                  client.set("order:" + order + "#attempts", attemptCount);
+                  return "ok";
+                }),
         createTwin("compare-and-set that refuses with a numeric code")
             .withValue("stock:s1", 50)
             .withRequests(
