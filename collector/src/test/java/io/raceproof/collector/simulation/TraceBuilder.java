@@ -30,7 +30,9 @@ public record TraceBuilder(long traceId, long traceStartMicros, String endpoint)
         Site.of(
             step.origin.service(),
             endpoint,
-            List.of(new CodeFrame("Handler", "step" + step.label.path(), "Handler.java", 1)));
+            List.of(
+                new CodeFrame(
+                    "Handler", endpoint + " step " + step.label.path(), "Handler.java", 1)));
     return new Event(
         kind,
         step.origin,
