@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class RedisServer implements Closeable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration POLL_EXPIRY_DELAY = Duration.ofMillis(5);
+  
 
   private final Process process;
   private final Path socketPath;
@@ -95,7 +95,7 @@ final class RedisServer implements Closeable {
   }
 
   /** Writes to the channel itself: on JDK 17 its output stream waits for a blocked reader. */
-  static void sendCommand(SocketChannel connection, RedisCommand command) throws IOException {
+  private static void sendCommand(SocketChannel connection, RedisCommand command) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(command.toBytes().unwrap());
     while (buffer.hasRemaining()) {
       connection.write(buffer);
@@ -117,10 +117,9 @@ final class RedisServer implements Closeable {
     return reply;
   }
 
-  /** Wakes the server once a poll's shortened timeout has passed. It checks only when it wakes. */
+  /** Wakes the server, which checks the timeouts of blocked polls only when it wakes. */
   void expireBlockedPolls() throws IOException {
-    executeCommand(0, RedisCommand.of("PING"));
-    LockSupport.parkNanos(POLL_EXPIRY_DELAY.toNanos());
+    
     executeCommand(0, RedisCommand.of("PING"));
   }
 
