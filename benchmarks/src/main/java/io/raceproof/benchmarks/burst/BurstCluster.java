@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.burst;
 
+import io.raceproof.replay.sandbox.SandboxLog;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.sandbox.ProcessCpu;
@@ -146,7 +147,11 @@ final class BurstCluster implements Closeable {
 
   @Override
   public void close() throws IOException {
-    processes.close();
+    try (processes) {
+      for (int index = 0; index < workers.size() && System.getenv(SandboxLog.VARIABLE) != null; index++) {
+        Files.copy(processes.getDirectory().resolve("node-" + (COLLECTOR_COUNT + index) + ".log"), System.err);
+      }
+    }
   }
 
   private List<String> buildFleetCommand(String... arguments) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.host;
 
+import io.raceproof.replay.proof.ProvenCauses;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.config.Declarations;
@@ -14,7 +15,7 @@ import io.raceproof.protocol.witness.Candidate;
   @JsonSubTypes.Type(HostRequest.CheckService.class)
 })
 public sealed interface HostRequest {
-  record ProveCandidate(Candidate candidate, Declarations declarations) implements HostRequest {}
+  record ProveCandidate(Candidate candidate, Declarations declarations, ProvenCauses provenCauses) implements HostRequest {}
 
   record RerunBundle(Bundle bundle, Declarations declarations) implements HostRequest {}
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.host;
 
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
@@ -50,10 +51,8 @@ public final class SandboxHost {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     JsonPipe pipe = new JsonPipe(System.in, new FileOutputStream(FileDescriptor.out));
     System.setOut(System.err);
-    if (System.getenv(SandboxLog.VARIABLE) != null) {
-      System.setProperty("org.slf4j.simpleLogger.log.io.raceproof.replay.proof", "debug");
-    }
-    Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
+    SandboxLog.configureLoggers();
+Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
     Thread.currentThread().setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     TestbedSettings settings = pipe.readMessage(TestbedSettings.class);
     BlockingQueue<HostRequest> requests = new LinkedBlockingQueue<>();
@@ -80,7 +79,7 @@ public final class SandboxHost {
           replayCandidate(
               prove.candidate(),
               candidate ->
-                  new Prover(testbed, stores, prove.declarations()).proveCandidate(candidate)),
+                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses()).proveCandidate(candidate)),
           null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
@@ -89,14 +88,28 @@ public final class SandboxHost {
           replayCandidate(
               bundle.candidate(),
               candidate ->
-                  new Prover(testbed, stores, rerun.declarations())
+                  new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE)
                       .rerunBundle(new Bundle(bundle.finding(), candidate, bundle.proof()))),
           null);
     }
     return createReply(null, testbed.checkService(((HostRequest.CheckService) request).service()));
   }
 
-  private Verdict replayCandidate(Candidate recorded, Function<Candidate, Verdict> replay) {
+  private Verdict replayCandidate(Candidate candidate, Function<Candidate, Verdict> replay) {
+    long startNanos = System.nanoTime();
+    long launchCount = testbed.getProcessPool().countLaunches();
+    Verdict verdict = replayWithRelocation(candidate, replay);
+    LoggerFactory.getLogger(SandboxHost.class)
+        .debug("{} in {} ms with {} process starts: anomaly {} at {}",
+            verdict.getClass().getSimpleName(),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+            testbed.getProcessPool().countLaunches() - launchCount,
+            candidate.witness().anomaly(),
+            candidate.findEvent(candidate.witness().first()).map(event -> event.site().endpoint()).orElse(""));
+    return verdict;
+  }
+
+  private Verdict replayWithRelocation(Candidate recorded, Function<Candidate, Verdict> replay) {
     Candidate candidate = recorded;
     for (int relocationCount = 0; relocationCount <= MAX_RELOCATION_COUNT; relocationCount++) {
       try {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Diagnosis;
@@ -39,19 +40,58 @@ final class Exploration {
   private final ReferenceRuns references;
   private Verdict.@Nullable Inconclusive firstDoubt;
 
+  /** Production's own interleaving as the processes' first run; null if they were warm. */
+  private @Nullable RunResult coldRun;
+
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
     this.context = context;
     this.oracle = oracle;
     this.options = options;
     plan = context.plan();
-    runner = new Runner(context, options.freshProcesses);
+    runner = new Runner(context, options.reuse);
     references = new ReferenceRuns(context, runner, oracle, options);
   }
 
   /**
-   * Throws {@link Runner.StateLeakException} if warm processes turn out to remember earlier runs.
+   * Throws {@link StateLeakException} if warm processes turn out to remember earlier runs.
    */
   Verdict explore() throws IOException {
+    if (options.recordedBuild && options.reuse == ProcessReuse.WARM && context.testbed().hasFreshProcesses()) {
+      runProductionOrder();
+    }
+    return options.reuse == ProcessReuse.SCREENING ? screenSchedules() : searchSchedules();
+  }
+
+  /** If this run shows the harm that the search finds, the proof needs no restart. */
+  private void runProductionOrder() throws IOException {
+    Schedule schedule = ScheduleSearch.estimateProductionSchedule(plan, context.counterparts());
+    try {
+      coldRun = runner.execute(schedule);
+      references.checkRepeatable(schedule, coldRun);
+    } catch (SandboxException e) {
+      // Without the repetition, the solo runs must show what the processes remember.
+      coldRun = null;
+      context.testbed().restartProcesses();
+    }
+  }
+
+  /** Returns a refutation, or throws {@link StateLeakException}. */
+  private Verdict screenSchedules() throws IOException {
+    try {
+      Verdict verdict = searchSchedules();
+      if (verdict instanceof Verdict.Refuted) {
+        for (int actor : plan.listActors()) {
+          references.checkRepeatable(List.of(actor));
+        }
+        return verdict;
+      }
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+    }
+    throw new StateLeakException(ProcessReuse.NONE);
+  }
+
+  private Verdict searchSchedules() throws IOException {
     for (int actor : plan.listActors()) {
       runReference(List.of(actor));
     }
@@ -119,6 +159,14 @@ final class Exploration {
 
   private Optional<Proof> trySchedule(Schedule schedule) throws IOException {
     RunResult suspect = runner.execute(schedule);
+    if (options.reuse == ProcessReuse.SCREENING) {
+      runner.executeProbe(schedule.withPerturbation()).ifPresent(run -> references.addRepetition(suspect, run));
+      references.repeatRuns();
+      if (references.judgeRun(suspect) instanceof Judgment.Harmless) {
+        return Optional.empty();
+      }
+      throw new StateLeakException(ProcessReuse.NONE);
+    }
     Optional<Judgment.Harmful> harm = findHarm(suspect);
     return harm.isEmpty()
         ? Optional.empty()
@@ -161,11 +209,10 @@ final class Exploration {
     }
     requireHarm(runner.execute(schedule), diagnosis);
     Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation());
-    RunResult third = runner.executeForReport(schedule, needsRestart());
+    RunResult third = runner.executeForReport(schedule, needsRestart(diagnosis));
     requireHarm(third, diagnosis);
 
-    // A restart separates each run from its repetition, so that a process's own id shows as noise
-    // too.
+    // Each repetition has other processes than its run, so that a process's id shows as noise too.
     perturbed.ifPresent(
         run -> List.of(first, third).forEach(original -> references.addRepetition(original, run)));
     references.repeatRuns();
@@ -175,20 +222,24 @@ final class Exploration {
                 new ProofBuilder(context, references.createExperiment(third), harm, third).build());
   }
 
-  /** A bundle reruns on cold processes, so one reproduction of the first proof does too. */
-  private boolean needsRestart() {
-    Set<Origin> origins = plan.liveSet().getOrigins();
-    return options.recordedBuild
-        || origins.stream().map(Origin::service).distinct().count() < origins.size();
+  /** A new report needs one reproduction on processes that no earlier run can have changed. */
+  private boolean needsRestart(Diagnosis diagnosis) throws IOException {
+    if (!options.recordedBuild || options.provenCauses.containsAll(diagnosis, plan.liveSet().getOrigins())) {
+      return false;
+    }
+    return coldRun == null
+        || findSameHarm(coldRun, diagnosis).filter(cold -> cold.resources().equals(diagnosis.resources())).isEmpty();
+  }
+
+  private Optional<Diagnosis> findSameHarm(RunResult result, Diagnosis expected) throws IOException {
+    return result.doubt() == null && references.judgeRun(result) instanceof Judgment.Harmful harmful
+        ? Optional.of(harmful.diagnosis()).filter(found -> found.harm() == expected.harm())
+        : Optional.empty();
   }
 
   private void requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
-    boolean reproduced =
-        repeated.doubt() == null
-            && references.judgeRun(repeated) instanceof Judgment.Harmful harmful
-            && harmful.diagnosis().harm() == expected.harm();
-    if (!reproduced) {
-      throw runner.explainDivergence(
+    if (findSameHarm(repeated, expected).isEmpty()) {
+throw runner.explainDivergence(
           "The harm did not reproduce three times: " + expected.summary(),
           "none: the services depend on an input that is not recorded");
     }
@@ -260,7 +311,8 @@ final class Exploration {
    *
    * @param recordedBuild whether this is the first proof, on the recorded build, as opposed to a
    *     rerun
-   * @param freshProcesses whether every run gets processes that have served nothing
    */
-  record Options(List<PatternUsage> patternUsages, boolean recordedBuild, boolean freshProcesses) {}
+  record Options(List<PatternUsage> patternUsages, boolean recordedBuild, ProvenCauses provenCauses, ProcessReuse reuse) {
+    Options withReuse(ProcessReuse nextReuse) { return new Options(patternUsages, recordedBuild, provenCauses, nextReuse); }
+  }
 }

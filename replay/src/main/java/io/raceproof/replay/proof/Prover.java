@@ -30,10 +30,9 @@ public final class Prover {
   private final Testbed testbed;
   private final StoreSet stores;
   private final Declarations declarations;
-  private final HarmOracle oracle;
+  private final ProvenCauses provenCauses; private final HarmOracle oracle;
 
-  public Prover(Testbed testbed, StoreSet stores, Declarations declarations) {
-    this.testbed = testbed;
+  public Prover(Testbed testbed, StoreSet stores, Declarations declarations, ProvenCauses provenCauses) { this.provenCauses = provenCauses; this.testbed = testbed;
     this.stores = stores;
     this.declarations = declarations;
     oracle = new HarmOracle(declarations);
@@ -74,7 +73,7 @@ public final class Prover {
         return new Verdict.Refuted("The accesses commute");
       }
       Exploration.Options options =
-          new Exploration.Options(candidate.patternUsages(), recordedBuild, false);
+          new Exploration.Options(candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM);
       Verdict verdict = explorePlan(pair.get(), options);
       for (ReplayPlan triple :
           withThirdActor && !(verdict instanceof Verdict.Confirmed)
@@ -122,10 +121,7 @@ public final class Prover {
       return new Exploration(context, oracle, options).explore();
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
-    } catch (Runner.StateLeakException e) {
-      return explorePlan(
-          plan, new Exploration.Options(options.patternUsages(), options.recordedBuild(), true));
-    } catch (SandboxException e) {
+    } catch (StateLeakException e) { return explorePlan(plan, options.withReuse(e.getNextReuse())); } catch (SandboxException e) {
       return e.toVerdict();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

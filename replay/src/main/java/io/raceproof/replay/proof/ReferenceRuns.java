@@ -72,20 +72,43 @@ final class ReferenceRuns {
   }
 
   /**
-   * Throws {@link Runner.StateLeakException} if warm processes end {@code order} differently the
-   * second time.
+   * Throws {@link StateLeakException} if warm processes run {@code order} differently the second time.
    */
   void checkRepeatable(List<Integer> order) throws IOException {
-    if (!options.freshProcesses()
-        && !oracle.haveEqualOutcomes(
-            seedState, getResult(order).run(), runner.execute(Schedule.ofReference(order)).run())) {
-      throw new Runner.StateLeakException();
+    checkRepeatable(Schedule.ofReference(order), getResult(order));
+  }
+
+  /** As {@link #checkRepeatable(List)}, for {@code original}, an earlier run of {@code schedule}. */
+  void checkRepeatable(Schedule schedule, RunResult original) throws IOException {
+    if (options.reuse() == ProcessReuse.NONE) {
+      return;
     }
+    RunResult repeated = runner.execute(schedule);
+    if (oracle.haveEqualOutcomes(seedState, original.run(), repeated.run())) {
+      return;
+    }
+    requireSameSteps(original, repeated);
+    if (options.reuse() == ProcessReuse.WARM) {
+      for (Map.Entry<List<Integer>, RunResult> reference : resultsByOrder.entrySet()) {
+        requireSameSteps(reference.getValue(), runner.execute(Schedule.ofReference(reference.getKey())));
+      }
+      throw new StateLeakException(ProcessReuse.SCREENING);
+    }
+  }
+
+  private static void requireSameSteps(RunResult original, RunResult repeated) {
+    if (!listStepKeys(original).equals(listStepKeys(repeated))) {
+      throw new StateLeakException(ProcessReuse.NONE);
+    }
+  }
+
+  private static List<String> listStepKeys(RunResult result) {
+    return result.operations().stream().map(RunStep::stepKey).toList();
   }
 
   /** Makes later judgments ignore what differs between {@code original} and {@code perturbed}. */
   void addRepetition(RunResult original, Run perturbed) {
-    repetitions.add(new Repetition(original.run(), perturbed, options.freshProcesses()));
+    repetitions.add(new Repetition(original.run(), perturbed, options.reuse() != ProcessReuse.WARM));
   }
 
   /** Adds a perturbed repetition of each reference run, unless that is done. */

@@ -66,7 +66,7 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
     try {
       RunContext context = RunContext.start(testbed, stores, publishers);
       List<Event> publishes =
-          new Runner(context, false)
+          new Runner(context, ProcessReuse.WARM)
               .execute(Schedule.ofReference(publishers.listActors())).operations().stream()
                   .filter(
                       step ->

@@ -23,25 +23,23 @@ import java.util.stream.Collectors;
 final class Runner {
   private final RunContext context;
   private final ReplayPlan plan;
-  private final boolean freshProcesses;
+  private final ProcessReuse reuse;
 
-  /** With {@code freshProcesses}, every run gets processes that have served nothing. */
-  Runner(RunContext context, boolean freshProcesses) {
+  Runner(RunContext context, ProcessReuse reuse) {
     this.context = context;
-    this.freshProcesses = freshProcesses;
+    this.reuse = reuse;
     plan = context.plan();
   }
 
   RunResult execute(Schedule schedule) throws IOException {
-    return execute(schedule, freshProcesses, false);
+    if (reuse == ProcessReuse.NONE) {
+      context.testbed().restartProcessesWithSpares();
+    }
+    return execute(schedule, false);
   }
 
-  private RunResult execute(Schedule schedule, boolean restart, boolean captureStates)
-      throws IOException {
-    if (restart) {
-      context.testbed().restartProcesses();
-    }
-    RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
+  private RunResult execute(Schedule schedule, boolean captureStates) throws IOException {
+RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
     StepText.logRun(schedule, result);
     return result;
   }
@@ -52,21 +50,29 @@ final class Runner {
    */
   Optional<Run> executeProbe(Schedule schedule) throws IOException {
     try {
-      return Optional.of(execute(schedule, freshProcesses && !schedule.perturbed(), false).run());
+      return Optional.of((schedule.perturbed() ? execute(schedule, false) : execute(schedule)).run());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Optional.empty();
     }
   }
 
-  /** Performs the run that a report shows, on fresh processes if {@code cold}. */
+  /**
+   * Performs the run that a report shows, on fresh processes if {@code cold}. Either way, no
+   * instance of a service with several keeps its process.
+   */
   RunResult executeForReport(Schedule schedule, boolean cold) throws IOException {
-    return execute(schedule, cold || freshProcesses, true);
+    if (cold || reuse == ProcessReuse.NONE) {
+      context.testbed().restartProcesses();
+    } else {
+      context.testbed().exchangeProcesses();
+    }
+    return execute(schedule, true);
   }
 
   /** Returns the exception for a result that state left in warm processes could explain. */
   RuntimeException explainDivergence(String reason, String remedy) {
-    return freshProcesses ? new SandboxException(reason, remedy) : new StateLeakException();
+    return reuse == ProcessReuse.NONE ? new SandboxException(reason, remedy) : new StateLeakException(ProcessReuse.NONE);
   }
 
   /**
@@ -106,8 +112,5 @@ final class Runner {
     }
   }
 
-  /** Warm processes may remember earlier runs, so the plan must start again on fresh ones. */
-  static final class StateLeakException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-  }
+  
 }

@@ -93,11 +93,34 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public void restartProcesses() {
-    pool.listAssignedProcesses().stream()
-        .filter(process -> process.getState() == State.USED)
-        .forEach(ServiceProcess::kill);
+    restartProcesses(0);
+  }
+
+  @Override
+  public void restartProcessesWithSpares() {
+    try {
+      restartProcesses(MachineLoad.countIdleCores());
+    } catch (SandboxException e) {
+      // Instances that start together may conflict, as in a schema migration.
+      SandboxLog.printLine("host", e);
+      restartProcesses(0);
+    }
+  }
+
+  private void restartProcesses(int idleCoreCount) {
     endRun();
-    startMissingProcesses();
+    pool.replaceUsedProcesses(origins, idleCoreCount);
+    awaitStartingProcesses();
+  }
+
+  @Override
+  public boolean hasFreshProcesses() {
+    return pool.listAssignedProcesses().stream().allMatch(process -> process.getState() == State.FRESH);
+  }
+
+  @Override
+  public void exchangeProcesses() {
+    pool.rotateAssignments();
   }
 
   @Override
@@ -191,8 +214,9 @@ public final class LocalTestbed implements Testbed {
   }
 
   private void startMissingProcesses() {
-    pool.assignProcesses(origins);
-    if (startup.isInProgress()) {
+    pool.assignProcesses(origins); awaitStartingProcesses(); }
+
+ private void awaitStartingProcesses() { if (startup.isInProgress()) {
       stepper.parkBackgroundWork(startup.awaitReadiness(stepper::prepareDetector));
     }
   }

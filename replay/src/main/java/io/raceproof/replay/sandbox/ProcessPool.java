@@ -23,7 +23,10 @@ public final class ProcessPool {
   /** The memory reserved for a process that has not started yet. */
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
 
-  private final ServiceLauncher launcher;
+  /** Each instance of a service holds its own database connections. */
+ private static final int MAX_PARALLEL_SET_COUNT = 5;
+
+ private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
 
   /** By process key, least recently assigned first. */
@@ -45,21 +48,49 @@ public final class ProcessPool {
 
   /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
   synchronized void assignProcesses(Collection<Origin> origins) {
-    processes.values().removeIf(process -> !process.isAlive());
     listProcesses(process -> process.getOrigin() != null && !origins.contains(process.getOrigin()))
         .forEach(process -> process.setOrigin(null));
-    List<Origin> unserved = new ArrayList<>();
-    for (Origin origin : origins) {
-      if (findProcess(origin).isEmpty() && !assignWarmProcess(origin)) {
-        unserved.add(origin);
+    serveOrigins(origins, State.USED);
+  }
+
+  /**
+   * Gives each origin a process that has served no request. If that takes new processes, spares
+   * start beside them as far as {@code idleCoreCount} and the memory limit allow.
+   */
+  synchronized void replaceUsedProcesses(Collection<Origin> origins, int idleCoreCount) {
+    List<ServiceProcess> used = listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
+    long usedBytes = used.stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    used.forEach(ServiceProcess::kill);
+    List<Origin> launched = serveOrigins(origins, State.FRESH);
+    if (launched.isEmpty()) {
+      return;
+    }
+    long bytesPerSet = Math.max(usedBytes, launched.size() * STARTING_PROCESS_BYTES);
+    long setCount =
+        Math.min(
+            Math.min(MAX_PARALLEL_SET_COUNT, idleCoreCount / launched.size()),
+            computeFreeBytes() / bytesPerSet);
+    for (int setIndex = 1; setIndex < setCount; setIndex++) {
+      launched.forEach(origin -> launchProcess(origin.service()));
+    }
+  }
+
+  /** Moves each origin to the next assigned process of its service. */
+  synchronized void rotateAssignments() {
+    for (List<ServiceProcess> instances :
+        listAssignedProcesses().stream().collect(Collectors.groupingBy(ServiceProcess::getService)).values()) {
+      Origin previous = instances.get(instances.size() - 1).getOrigin();
+      for (ServiceProcess process : instances) {
+        Origin current = process.getOrigin();
+        process.setOrigin(previous);
+        previous = current;
       }
     }
-    if (!unserved.isEmpty()) {
-      evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
-    }
-    for (Origin origin : unserved) {
-      launchProcess(origin.service()).setOrigin(origin);
-    }
+  }
+
+  /** Returns the number of processes launched so far. */
+  public synchronized long countLaunches() {
+    return nextProcessKey;
   }
 
   /** Returns a process of {@code service} that is ready or starting, and starts one if needed. */
@@ -78,11 +109,9 @@ public final class ProcessPool {
     return Optional.ofNullable(process);
   }
 
-  /** Returns the ids of the child processes that cannot take part in the current run. */
-  Set<Long> listUninvolvedProcessIds() {
+  /** Returns the ids of the child processes that are not assigned, starting or {@code involved}. */ Set<Long> listUninvolvedProcessIds(List<ServiceProcess> involved) {
     return listProcesses(
-            process -> process.getOrigin() == null && process.getState() != State.STARTING)
-        .stream()
+            process -> process.getOrigin() == null && process.getState() != State.STARTING) .stream().filter(process -> !involved.contains(process))
         .map(process -> process.getHandle().pid())
         .collect(Collectors.toSet());
   }
@@ -129,10 +158,8 @@ public final class ProcessPool {
 
   /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
   private boolean evictProcesses(long neededBytes) {
-    long freeBytes =
-        memoryLimitBytes
-            - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
-    for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
+    long freeBytes = computeFreeBytes();
+for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
       if (freeBytes < neededBytes) {
         freeBytes += readResidentBytes(process);
         process.kill();
@@ -141,11 +168,31 @@ public final class ProcessPool {
     return freeBytes >= neededBytes;
   }
 
+  private long computeFreeBytes() {
+    return memoryLimitBytes - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
+  }
+
+  /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
+  private List<Origin> serveOrigins(Collection<Origin> origins, State latestState) {
+    processes.values().removeIf(process -> !process.isAlive());
+    List<Origin> unserved = new ArrayList<>();
+    for (Origin origin : origins) {
+      if (findProcess(origin).isEmpty() && !assignWarmProcess(origin, latestState)) {
+        unserved.add(origin);
+      }
+    }
+    if (!unserved.isEmpty()) {
+      evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
+    }
+    unserved.forEach(origin -> launchProcess(origin.service()).setOrigin(origin));
+    return unserved;
+  }
+
   /** Prefers a used process, which leaves fresh ones for restarts. */
-  private boolean assignWarmProcess(Origin origin) {
+  private boolean assignWarmProcess(Origin origin, State latestState) {
     Optional<Map.Entry<Long, ServiceProcess>> warm =
         processes.entrySet().stream()
-            .filter(entry -> entry.getValue().getOrigin() == null)
+            .filter(entry -> entry.getValue().getOrigin() == null).filter(entry -> entry.getValue().getState().compareTo(latestState) <= 0)
             .filter(entry -> entry.getValue().getService().equals(origin.service()))
             .max(Comparator.comparing(entry -> entry.getValue().getState()))
             .map(Map.Entry::copyOf);

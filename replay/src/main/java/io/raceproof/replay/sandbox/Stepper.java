@@ -39,7 +39,9 @@ final class Stepper {
   private final List<JobRun> startedJobs = new ArrayList<>();
   private final List<JobRun> queuedJobs = new ArrayList<>();
 
-  private record JobRun(ServiceProcess process, String name, long traceId) {}
+  private List<ServiceProcess> parkingProcesses = List.of();
+
+ private record JobRun(ServiceProcess process, String name, long traceId) {}
 
   Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
     this.pool = pool;
@@ -49,7 +51,7 @@ final class Stepper {
 
   /** Returns the detector, set to observe the assigned and the starting processes. */
   QuiescenceDetector prepareDetector() {
-    detector.setExcludedProcesses(pool.listUninvolvedProcessIds());
+    detector.setExcludedProcesses(pool.listUninvolvedProcessIds(parkingProcesses));
     return detector;
   }
 
@@ -120,14 +122,15 @@ final class Stepper {
   }
 
   /** Ends the work that start-up left unfinished, and brings each loop to its first gate. */
-  void parkBackgroundWork(List<ServiceProcess> readyProcesses) {
-    releaseWaits(
+  void parkBackgroundWork(List<ServiceProcess> readyProcesses) { parkingProcesses = readyProcesses;
+ releaseWaits(
         wait -> readyProcesses.contains(wait.process()) && isLoopSleep(wait, MAX_INITIAL_DELAY));
     drainWaits(
         wait ->
             readyProcesses.contains(wait.process())
                 && (wait.getKind() == Wait.Kind.COMMAND
                     || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)));
+ parkingProcesses = List.of();
   }
 
   /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */

@@ -30,8 +30,16 @@ public interface Testbed {
    */
   void startProcesses(Set<Origin> origins);
 
-  /** Replaces the assigned processes with ones that have served no request. */
-  void restartProcesses();
+  /** Replaces the assigned processes with ones that have served no request. */ void restartProcesses();
+
+  /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
+  void restartProcessesWithSpares();
+
+  /** Whether no assigned process has served a request. */
+  boolean hasFreshProcesses();
+
+  /** Gives each origin another of its service's assigned processes, if there are several. */
+  void exchangeProcesses();
 
   /** Returns the build digest of the process assigned to {@code origin}. */
   String getBuildDigest(Origin origin);

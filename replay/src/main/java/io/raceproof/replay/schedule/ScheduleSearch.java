@@ -1,5 +1,7 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
@@ -58,6 +60,20 @@ public final class ScheduleSearch {
           .forEach(actor -> orders.add(Stream.concat(prefix.stream(), Stream.of(actor)).toList()));
     }
     return orders.subList(1, orders.size());
+  }
+
+  /** Returns production's interleaving, assuming that the actors repeat their recorded steps. */
+  public static Schedule estimateProductionSchedule(ReplayPlan plan, Counterparts counterparts) {
+    List<List<RunStep>> operations = new ArrayList<>();
+    for (int actor : plan.listActors()) {
+      operations.add(
+          plan.eventsByActor().get(actor).stream()
+              .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
+              .filter(plan.liveSet()::contains)
+              .map(event -> new RunStep(actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE))
+              .toList());
+    }
+    return new Schedule(Schedule.Mode.SUSPECT, new ScheduleSearch(operations).listProductionSegments(counterparts), plan.listActors());
   }
 
   public List<Schedule> listSchedules(Counterparts counterparts) {

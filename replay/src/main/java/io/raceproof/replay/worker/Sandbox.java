@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Bundle;
@@ -37,9 +38,9 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Replays {@code candidate}. A failure of the sandbox is an inconclusive verdict. */
-  public Verdict proveCandidate(Candidate candidate, Configuration configuration) {
-    return requestVerdict(
-        new HostRequest.ProveCandidate(candidate, configuration.declarations()), configuration);
+  public Verdict proveCandidate(Candidate candidate, Configuration configuration) { return proveCandidate(candidate, configuration, ProvenCauses.NONE); }
+
+  Verdict proveCandidate(Candidate candidate, Configuration configuration, ProvenCauses provenCauses) { return requestVerdict( new HostRequest.ProveCandidate(candidate, configuration.declarations(), provenCauses), configuration);
   }
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */

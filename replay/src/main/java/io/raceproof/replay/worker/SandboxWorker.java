@@ -1,5 +1,8 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.replay.proof.ProvenCauses;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
@@ -52,7 +55,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   private final Set<Long> leasedJobIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong completedJobCount = new AtomicLong();
-  private final ExecutorService threads =
+  private final AtomicReference<ProvenCauses> provenCauses = new AtomicReference<>(ProvenCauses.NONE); private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-worker"));
 
   /** A snapshot of the worker's load. */
@@ -146,12 +149,12 @@ public final class SandboxWorker implements AutoCloseable {
     try {
       Verdict verdict =
           job.bundle() == null
-              ? slot.proveCandidate(candidate, configuration.get())
+              ? slot.proveCandidate(candidate, configuration.get(), Objects.requireNonNull(provenCauses.get()))
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
           queue.completeJob(workerId, job.jobId(), verdict);
-          completedJobCount.incrementAndGet();
+          completedJobCount.incrementAndGet(); if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) { provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof())); }
           return;
         } catch (IOException e) {
           LOGGER.debug("cannot deliver the verdict of job " + job.jobId(), e);

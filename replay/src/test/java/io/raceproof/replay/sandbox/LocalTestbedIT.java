@@ -226,7 +226,28 @@ class LocalTestbedIT {
   }
 
   @Test
-  void checkNamesTheCauseOfAFailedStart() throws IOException {
+  void exchangesInstancesAndNeverRestartsOntoAUsedProcess() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST, SECOND);
+    fixture.injectRequest(FIRST, 1, "/count");
+    fixture.injectRequest(SECOND, 2, "/count");
+    fixture.injectRequest(SECOND, 3, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("1", "1", "2");
+
+    fixture.getTestbed().exchangeProcesses();
+    fixture.beginNextRun();
+    fixture.injectRequest(FIRST, 1, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("3");
+
+    fixture.getTestbed().startProcesses(Set.of(FIRST));
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      fixture.getTestbed().restartProcessesWithSpares();
+      fixture.beginNextRun();
+      fixture.injectRequest(FIRST, 1, "/count");
+      assertThat(fixture.takeResponses()).containsExactly("1");
+    }
+  }
+
+  @Test void checkNamesTheCauseOfAFailedStart() throws IOException {
     LocalTestbed testbed = TestbedFixture.startRun().getTestbed();
 
     assertThat(testbed.checkService("unlisted").detail()).contains("not in the catalog");

@@ -66,7 +66,15 @@ class RedisStoreTest {
   }
 
   @Test
-  void acceptsAnyCredentialsAndSnapshotsEachDatabase() throws IOException {
+  void forwardsValuesLargerThanTheSocketBuffers() throws IOException {
+    String value = "0123456789abcdef".repeat(1 << 19);
+
+    client.sendCommand(RedisCommand.of("SET", "document", value));
+
+    assertThat(client.sendCommand(RedisCommand.of("GET", "document")).asBytes().toUtf8().equals(value)).isTrue();
+  }
+
+  @Test void acceptsAnyCredentialsAndSnapshotsEachDatabase() throws IOException {
     assertThat(client.sendCommand("AUTH secret")).isEqualTo("OK");
     assertThat(client.sendCommand("HELLO 3 AUTH shop secret SETNAME pool")).contains("proto, 3");
     client.sendCommand("SELECT 3");

@@ -1,0 +1,36 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.codec.Hashing;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The root causes that have a report, each with its harm and the builds that showed it. Fresh
+ * processes have reproduced them, and another proof only adds a signature to the report. Immutable.
+ *
+ * @param hashes newest first
+ */
+public record ProvenCauses(List<Long> hashes) {
+  public static final ProvenCauses NONE = new ProvenCauses(List.of());
+
+  private static final int MAX_CAUSE_COUNT = 512;
+
+  public ProvenCauses withProof(Proof proof) {
+    return new ProvenCauses(
+        Stream.concat(hashCauses(proof.diagnosis(), proof.liveServices()), hashes.stream())
+            .distinct().limit(MAX_CAUSE_COUNT).toList());
+  }
+
+  boolean containsAll(Diagnosis diagnosis, Collection<Origin> origins) {
+    return !diagnosis.rootCauses().isEmpty() && hashCauses(diagnosis, origins).allMatch(hashes::contains);
+  }
+
+  private static Stream<Long> hashCauses(Diagnosis diagnosis, Collection<Origin> origins) {
+    List<String> digests = origins.stream().map(Origin::buildDigest).distinct().sorted().toList();
+    return diagnosis.rootCauses().stream().map(cause -> Hashing.hashText(cause + " " + diagnosis.harm() + digests));
+  }
+}
