@@ -1,5 +1,7 @@
 package io.raceproof.replay.quiescence;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,18 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's view of one thread, read from procfs through open files. Not thread-safe. */
 final class KernelThread implements Closeable {
-  private final Path directory;
+  /** A zombie has no wait channel either, so the state is read once in this many readings. */
+ private static final int STATE_READING_INTERVAL = 8;
+
+ private final Path directory;
   private final boolean inJvm;
   private final ByteBuffer buffer;
   private final FileChannel waitChannelFile;
   private final FileChannel counterFile;
 
-  /**
-   * The kernel function of the last interruptible sleep, which is cheaper to read than the state.
-   */
-  private @Nullable String lastWaitFunction;
+  /** The kernel functions of this thread's interruptible sleeps, which are cheaper to read than its state. */
+  private final Set<String> waitFunctions = new HashSet<>();
 
-  private boolean exited;
+  private int runningReadingCount;
+private boolean exited;
   private String counters = "";
 
   /** Opens {@code directory}, a {@code /proc/PID/task/TID}. Threads may share {@code buffer}. */
@@ -38,22 +42,28 @@ final class KernelThread implements Closeable {
   /** Whether the thread can run again only after another thread or a timer wakes it. */
   boolean isWaiting() {
     String function = readFile(waitChannelFile);
-    if (function.equals(lastWaitFunction)) {
-      return true;
+    if (exited || waitFunctions.contains(function)) { return true; }
+    if (function.length() <= 1 && !waitFunctions.isEmpty() && ++runningReadingCount % STATE_READING_INTERVAL != 0) {
+      return false;
     }
     char state = readState();
     if (state != 'S') {
-      return state != 'R' && state != 'D';
+      if (state != 'R' && state != 'D') {
+        // Stopped or dead: every later reading needs the state too.
+        waitFunctions.clear();
+        return true;
+      }
+      return false;
     }
     if (function.length() <= 1) {
       // Where wait channels are readable, the thread was preempted before it left the run queue.
-      return lastWaitFunction == null;
+      return waitFunctions.isEmpty();
     }
     // A JVM calls nanosleep only to back off inside a safepoint or handshake.
     if ((inJvm && function.contains("nanosleep")) || !function.equals(readFile(waitChannelFile))) {
       return false;
     }
-    lastWaitFunction = function;
+    waitFunctions.add(function);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.sandbox;
 
+import java.time.Duration;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -32,6 +33,7 @@ final class RunState {
   private final List<ServiceProcess> openRequests = new ArrayList<>();
 
   private long progressCount;
+ private long arrivalCount;
 
   RunState(List<Trace> recordedTraces, boolean perturbed, LongSupplier gateIds) {
     this.gateIds = gateIds;
@@ -62,7 +64,7 @@ final class RunState {
   }
 
   synchronized RoutedCall obtainCall(EventId callId) {
-    return calls.computeIfAbsent(callId, id -> new RoutedCall(gateIds.getAsLong()));
+    return calls.computeIfAbsent(callId, id -> new RoutedCall(gateIds.getAsLong(), this::countArrival));
   }
 
   synchronized List<RoutedCall> listCalls() {
@@ -98,8 +100,7 @@ final class RunState {
   }
 
   synchronized void closeRequest(ServiceProcess process) {
-    openRequests.remove(process);
-    progressCount++;
+    openRequests.remove(process); progressCount++; countArrival();
   }
 
   synchronized List<ServiceProcess> listProcessesWithOpenRequests() {
@@ -109,6 +110,28 @@ final class RunState {
   /** Notes a message or response from any service. */
   synchronized void countProgress() {
     progressCount++;
+  }
+
+  /** Notes that a task has reached a gate or has responded, which usually ends a step. */
+  synchronized void countArrival() {
+    arrivalCount++;
+    notifyAll();
+  }
+
+  synchronized long getArrivalCount() {
+    return arrivalCount;
+  }
+
+  /** Waits at most {@code timeout} for the count to pass {@code previousCount}. May return early. */
+  @SuppressWarnings("WaitNotInLoop")
+  synchronized void awaitArrival(long previousCount, Duration timeout) {
+    try {
+      if (arrivalCount == previousCount) {
+        wait(timeout.toMillis());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   synchronized long getProgressCount() {

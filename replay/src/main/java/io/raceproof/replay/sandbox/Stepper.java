@@ -23,7 +23,10 @@ final class Stepper {
    */
   private static final Duration SILENT_STEP_TIMEOUT = Duration.ofMillis(20);
 
-  private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
+  /** Scans before a task reaches its next gate are wasted, but a blocked task never gets there. */
+ private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(5);
+
+ private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
 
   /** A longer sleep outside any trace keeps a main thread from exiting, and must never end. */
   private static final Duration MAX_LOOP_INTERVAL = Duration.ofDays(1);
@@ -59,8 +62,7 @@ final class Stepper {
   void runStep(Runnable action) {
     RunState run = currentRun.get();
     long progressCount = run.getProgressCount();
-    action.run();
-    awaitQuiescence();
+    long arrivalCount = run.getArrivalCount(); action.run(); run.awaitArrival(arrivalCount, ARRIVAL_TIMEOUT); awaitQuiescence();
     long startNanos = System.nanoTime();
     while ((run.getProgressCount() == progressCount
             || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
