@@ -43,6 +43,7 @@ public final class SampleService {
   private final Queue<Runnable> polledQueue = new ConcurrentLinkedQueue<>();
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final Queue<Parser> idleParsers = new ConcurrentLinkedQueue<>();
   private String startupReply = "";
 
   private SampleService() {}
@@ -93,6 +94,7 @@ public final class SampleService {
       case "/jwt" -> JwtLibraries.verifyRedactedTokens();
       case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
       case "/call" -> callDependency("echo").join();
+      case "/pooled" -> callAfterUsingPool();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();
       case "/future-get" -> callDependency("echo").get(TIMEOUT_MILLIS, MILLISECONDS);
       case "/or-timeout" -> callDependency("echo").orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
@@ -127,6 +129,13 @@ public final class SampleService {
         work.run();
       }
     }
+  }
+
+  private static final class Parser {}
+
+  private String callAfterUsingPool() {
+    idleParsers.add(Objects.requireNonNullElseGet(idleParsers.poll(), Parser::new));
+    return callDependency("echo").join();
   }
 
   private String callOnThread() throws Exception {

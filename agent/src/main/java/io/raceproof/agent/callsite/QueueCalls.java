@@ -58,6 +58,9 @@ public final class QueueCalls {
 
   public static <E> @Nullable E poll(Queue<E> queue) {
     beginWait(queue);
+    if (isConcurrent(queue)) {
+      PolledQueues.getCurrent().addQueue(queue);
+    }
     E element = queue.poll();
     if (element == null && isConcurrent(queue)) {
       AgentRuntime.getBackend().addQueuePoller(queue);
@@ -83,7 +86,8 @@ public final class QueueCalls {
 
   private static <X extends Exception> boolean insertWithTask(
       Queue<?> queue, Object element, Insertion<X> insertion) throws X {
-    Task task = isWorkItem(queue, element) ? Tracer.forkCurrentTask() : null;
+    Task task =
+        isWorkItem(queue, element) && !returnsToPool(queue) ? Tracer.forkCurrentTask() : null;
     if (task == null) {
       return insertion.insert();
     }
@@ -109,9 +113,16 @@ public final class QueueCalls {
   private static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
     if (element != null && isWorkItem(queue, element)) {
       HandOffs handOffs = HAND_OFFS.get(queue);
-      Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+      if (handOffs != null || queue instanceof BlockingQueue) {
+        Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+      }
     }
     return element;
+  }
+
+  /** A thread that adds to a non-blocking queue after polling it returns what it has borrowed. */
+  private static boolean returnsToPool(Queue<?> queue) {
+    return !(queue instanceof BlockingQueue) && PolledQueues.getCurrent().containsQueue(queue);
   }
 
   private static boolean isConcurrent(Queue<?> queue) {

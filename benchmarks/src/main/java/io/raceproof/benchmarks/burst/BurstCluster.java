@@ -1,10 +1,10 @@
 package io.raceproof.benchmarks.burst;
 
-import io.raceproof.replay.sandbox.SandboxLog;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.sandbox.ProcessCpu;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.server.rpc.Polling;
 import java.io.Closeable;
 import java.io.IOException;
@@ -148,8 +148,12 @@ final class BurstCluster implements Closeable {
   @Override
   public void close() throws IOException {
     try (processes) {
-      for (int index = 0; index < workers.size() && System.getenv(SandboxLog.VARIABLE) != null; index++) {
-        Files.copy(processes.getDirectory().resolve("node-" + (COLLECTOR_COUNT + index) + ".log"), System.err);
+      for (int index = 0;
+          index < workers.size() && System.getenv(SandboxLog.VARIABLE) != null;
+          index++) {
+        Files.copy(
+            processes.getDirectory().resolve("node-" + (COLLECTOR_COUNT + index) + ".log"),
+            System.err);
       }
     }
   }

@@ -1,11 +1,11 @@
 package io.raceproof.replay.host;
 
-import io.raceproof.replay.proof.ProvenCauses;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.proof.ProvenCauses;
 
 /** A job that a worker sends to its {@link SandboxHost}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "request")
@@ -15,7 +15,8 @@ import io.raceproof.protocol.witness.Candidate;
   @JsonSubTypes.Type(HostRequest.CheckService.class)
 })
 public sealed interface HostRequest {
-  record ProveCandidate(Candidate candidate, Declarations declarations, ProvenCauses provenCauses) implements HostRequest {}
+  record ProveCandidate(Candidate candidate, Declarations declarations, ProvenCauses provenCauses)
+      implements HostRequest {}
 
   record RerunBundle(Bundle bundle, Declarations declarations) implements HostRequest {}
 

@@ -1,9 +1,9 @@
 package io.raceproof.replay.host;
 
-import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.sandbox.LocalTestbed;
 import io.raceproof.replay.sandbox.ProcessPool;
@@ -52,7 +52,7 @@ public final class SandboxHost {
     JsonPipe pipe = new JsonPipe(System.in, new FileOutputStream(FileDescriptor.out));
     System.setOut(System.err);
     SandboxLog.configureLoggers();
-Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
+    Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
     Thread.currentThread().setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     TestbedSettings settings = pipe.readMessage(TestbedSettings.class);
     BlockingQueue<HostRequest> requests = new LinkedBlockingQueue<>();
@@ -79,7 +79,8 @@ Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
           replayCandidate(
               prove.candidate(),
               candidate ->
-                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses()).proveCandidate(candidate)),
+                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses())
+                      .proveCandidate(candidate)),
           null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
@@ -100,12 +101,16 @@ Runtime.getRuntime().addShutdownHook(new Thread(SandboxHost::killDescendants));
     long launchCount = testbed.getProcessPool().countLaunches();
     Verdict verdict = replayWithRelocation(candidate, replay);
     LoggerFactory.getLogger(SandboxHost.class)
-        .debug("{} in {} ms with {} process starts: anomaly {} at {}",
+        .debug(
+            "{} in {} ms with {} process starts: anomaly {} at {}",
             verdict.getClass().getSimpleName(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
             testbed.getProcessPool().countLaunches() - launchCount,
             candidate.witness().anomaly(),
-            candidate.findEvent(candidate.witness().first()).map(event -> event.site().endpoint()).orElse(""));
+            candidate
+                .findEvent(candidate.witness().first())
+                .map(event -> event.site().endpoint())
+                .orElse(""));
     return verdict;
   }
 

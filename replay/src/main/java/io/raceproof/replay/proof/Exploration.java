@@ -1,8 +1,6 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
@@ -14,6 +12,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -23,7 +22,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +50,11 @@ final class Exploration {
     references = new ReferenceRuns(context, runner, oracle, options);
   }
 
-  /**
-   * Throws {@link StateLeakException} if warm processes turn out to remember earlier runs.
-   */
+  /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
-    if (options.recordedBuild && options.reuse == ProcessReuse.WARM && context.testbed().hasFreshProcesses()) {
+    if (options.recordedBuild
+        && options.reuse == ProcessReuse.WARM
+        && context.testbed().hasFreshProcesses()) {
       runProductionOrder();
     }
     return options.reuse == ProcessReuse.SCREENING ? screenSchedules() : searchSchedules();
@@ -160,7 +158,9 @@ final class Exploration {
   private Optional<Proof> trySchedule(Schedule schedule) throws IOException {
     RunResult suspect = runner.execute(schedule);
     if (options.reuse == ProcessReuse.SCREENING) {
-      runner.executeProbe(schedule.withPerturbation()).ifPresent(run -> references.addRepetition(suspect, run));
+      runner
+          .executeProbe(schedule.withPerturbation())
+          .ifPresent(run -> references.addRepetition(suspect, run));
       references.repeatRuns();
       if (references.judgeRun(suspect) instanceof Judgment.Harmless) {
         return Optional.empty();
@@ -224,14 +224,18 @@ final class Exploration {
 
   /** A new report needs one reproduction on processes that no earlier run can have changed. */
   private boolean needsRestart(Diagnosis diagnosis) throws IOException {
-    if (!options.recordedBuild || options.provenCauses.containsAll(diagnosis, plan.liveSet().getOrigins())) {
+    if (!options.recordedBuild
+        || options.provenCauses.containsAll(diagnosis, plan.liveSet().getOrigins())) {
       return false;
     }
     return coldRun == null
-        || findSameHarm(coldRun, diagnosis).filter(cold -> cold.resources().equals(diagnosis.resources())).isEmpty();
+        || findSameHarm(coldRun, diagnosis)
+            .filter(cold -> cold.resources().equals(diagnosis.resources()))
+            .isEmpty();
   }
 
-  private Optional<Diagnosis> findSameHarm(RunResult result, Diagnosis expected) throws IOException {
+  private Optional<Diagnosis> findSameHarm(RunResult result, Diagnosis expected)
+      throws IOException {
     return result.doubt() == null && references.judgeRun(result) instanceof Judgment.Harmful harmful
         ? Optional.of(harmful.diagnosis()).filter(found -> found.harm() == expected.harm())
         : Optional.empty();
@@ -239,7 +243,7 @@ final class Exploration {
 
   private void requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
     if (findSameHarm(repeated, expected).isEmpty()) {
-throw runner.explainDivergence(
+      throw runner.explainDivergence(
           "The harm did not reproduce three times: " + expected.summary(),
           "none: the services depend on an input that is not recorded");
     }
@@ -312,7 +316,13 @@ throw runner.explainDivergence(
    * @param recordedBuild whether this is the first proof, on the recorded build, as opposed to a
    *     rerun
    */
-  record Options(List<PatternUsage> patternUsages, boolean recordedBuild, ProvenCauses provenCauses, ProcessReuse reuse) {
-    Options withReuse(ProcessReuse nextReuse) { return new Options(patternUsages, recordedBuild, provenCauses, nextReuse); }
+  record Options(
+      List<PatternUsage> patternUsages,
+      boolean recordedBuild,
+      ProvenCauses provenCauses,
+      ProcessReuse reuse) {
+    Options withReuse(ProcessReuse nextReuse) {
+      return new Options(patternUsages, recordedBuild, provenCauses, nextReuse);
+    }
   }
 }

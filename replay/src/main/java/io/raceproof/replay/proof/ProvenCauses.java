@@ -1,9 +1,9 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
-import io.raceproof.protocol.codec.Hashing;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,15 +22,19 @@ public record ProvenCauses(List<Long> hashes) {
   public ProvenCauses withProof(Proof proof) {
     return new ProvenCauses(
         Stream.concat(hashCauses(proof.diagnosis(), proof.liveServices()), hashes.stream())
-            .distinct().limit(MAX_CAUSE_COUNT).toList());
+            .distinct()
+            .limit(MAX_CAUSE_COUNT)
+            .toList());
   }
 
   boolean containsAll(Diagnosis diagnosis, Collection<Origin> origins) {
-    return !diagnosis.rootCauses().isEmpty() && hashCauses(diagnosis, origins).allMatch(hashes::contains);
+    return !diagnosis.rootCauses().isEmpty()
+        && hashCauses(diagnosis, origins).allMatch(hashes::contains);
   }
 
   private static Stream<Long> hashCauses(Diagnosis diagnosis, Collection<Origin> origins) {
     List<String> digests = origins.stream().map(Origin::buildDigest).distinct().sorted().toList();
-    return diagnosis.rootCauses().stream().map(cause -> Hashing.hashText(cause + " " + diagnosis.harm() + digests));
+    return diagnosis.rootCauses().stream()
+        .map(cause -> Hashing.hashText(cause + " " + diagnosis.harm() + digests));
   }
 }

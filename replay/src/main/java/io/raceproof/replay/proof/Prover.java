@@ -30,9 +30,13 @@ public final class Prover {
   private final Testbed testbed;
   private final StoreSet stores;
   private final Declarations declarations;
-  private final ProvenCauses provenCauses; private final HarmOracle oracle;
+  private final ProvenCauses provenCauses;
+  private final HarmOracle oracle;
 
-  public Prover(Testbed testbed, StoreSet stores, Declarations declarations, ProvenCauses provenCauses) { this.provenCauses = provenCauses; this.testbed = testbed;
+  public Prover(
+      Testbed testbed, StoreSet stores, Declarations declarations, ProvenCauses provenCauses) {
+    this.provenCauses = provenCauses;
+    this.testbed = testbed;
     this.stores = stores;
     this.declarations = declarations;
     oracle = new HarmOracle(declarations);
@@ -73,7 +77,8 @@ public final class Prover {
         return new Verdict.Refuted("The accesses commute");
       }
       Exploration.Options options =
-          new Exploration.Options(candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM);
+          new Exploration.Options(
+              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM);
       Verdict verdict = explorePlan(pair.get(), options);
       for (ReplayPlan triple :
           withThirdActor && !(verdict instanceof Verdict.Confirmed)
@@ -121,7 +126,9 @@ public final class Prover {
       return new Exploration(context, oracle, options).explore();
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
-    } catch (StateLeakException e) { return explorePlan(plan, options.withReuse(e.getNextReuse())); } catch (SandboxException e) {
+    } catch (StateLeakException e) {
+      return explorePlan(plan, options.withReuse(e.getNextReuse()));
+    } catch (SandboxException e) {
       return e.toVerdict();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

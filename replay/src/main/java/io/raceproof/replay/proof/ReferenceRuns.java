@@ -72,13 +72,16 @@ final class ReferenceRuns {
   }
 
   /**
-   * Throws {@link StateLeakException} if warm processes run {@code order} differently the second time.
+   * Throws {@link StateLeakException} if warm processes run {@code order} differently the second
+   * time.
    */
   void checkRepeatable(List<Integer> order) throws IOException {
     checkRepeatable(Schedule.ofReference(order), getResult(order));
   }
 
-  /** As {@link #checkRepeatable(List)}, for {@code original}, an earlier run of {@code schedule}. */
+  /**
+   * As {@link #checkRepeatable(List)}, for {@code original}, an earlier run of {@code schedule}.
+   */
   void checkRepeatable(Schedule schedule, RunResult original) throws IOException {
     if (options.reuse() == ProcessReuse.NONE) {
       return;
@@ -90,7 +93,8 @@ final class ReferenceRuns {
     requireSameSteps(original, repeated);
     if (options.reuse() == ProcessReuse.WARM) {
       for (Map.Entry<List<Integer>, RunResult> reference : resultsByOrder.entrySet()) {
-        requireSameSteps(reference.getValue(), runner.execute(Schedule.ofReference(reference.getKey())));
+        requireSameSteps(
+            reference.getValue(), runner.execute(Schedule.ofReference(reference.getKey())));
       }
       throw new StateLeakException(ProcessReuse.SCREENING);
     }
@@ -108,7 +112,8 @@ final class ReferenceRuns {
 
   /** Makes later judgments ignore what differs between {@code original} and {@code perturbed}. */
   void addRepetition(RunResult original, Run perturbed) {
-    repetitions.add(new Repetition(original.run(), perturbed, options.reuse() != ProcessReuse.WARM));
+    repetitions.add(
+        new Repetition(original.run(), perturbed, options.reuse() != ProcessReuse.WARM));
   }
 
   /** Adds a perturbed repetition of each reference run, unless that is done. */

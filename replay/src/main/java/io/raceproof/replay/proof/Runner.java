@@ -39,7 +39,7 @@ final class Runner {
   }
 
   private RunResult execute(Schedule schedule, boolean captureStates) throws IOException {
-RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
+    RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
     StepText.logRun(schedule, result);
     return result;
   }
@@ -50,7 +50,8 @@ RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
    */
   Optional<Run> executeProbe(Schedule schedule) throws IOException {
     try {
-      return Optional.of((schedule.perturbed() ? execute(schedule, false) : execute(schedule)).run());
+      return Optional.of(
+          (schedule.perturbed() ? execute(schedule, false) : execute(schedule)).run());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Optional.empty();
@@ -72,7 +73,9 @@ RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
 
   /** Returns the exception for a result that state left in warm processes could explain. */
   RuntimeException explainDivergence(String reason, String remedy) {
-    return reuse == ProcessReuse.NONE ? new SandboxException(reason, remedy) : new StateLeakException(ProcessReuse.NONE);
+    return reuse == ProcessReuse.NONE
+        ? new SandboxException(reason, remedy)
+        : new StateLeakException(ProcessReuse.NONE);
   }
 
   /**
@@ -111,6 +114,4 @@ RunResult result = Scheduler.executeSchedule(context, schedule, captureStates);
       }
     }
   }
-
-  
 }

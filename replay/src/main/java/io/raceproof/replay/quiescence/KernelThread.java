@@ -1,7 +1,5 @@
 package io.raceproof.replay.quiescence;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,24 +7,28 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The scheduler's view of one thread, read from procfs through open files. Not thread-safe. */
 final class KernelThread implements Closeable {
   /** A zombie has no wait channel either, so the state is read once in this many readings. */
- private static final int STATE_READING_INTERVAL = 8;
+  private static final int STATE_READING_INTERVAL = 8;
 
- private final Path directory;
+  private final Path directory;
   private final boolean inJvm;
   private final ByteBuffer buffer;
   private final FileChannel waitChannelFile;
   private final FileChannel counterFile;
 
-  /** The kernel functions of this thread's interruptible sleeps, which are cheaper to read than its state. */
+  /**
+   * The kernel functions of this thread's interruptible sleeps, which are cheaper to read than its
+   * state.
+   */
   private final Set<String> waitFunctions = new HashSet<>();
 
   private int runningReadingCount;
-private boolean exited;
+  private boolean exited;
   private String counters = "";
 
   /** Opens {@code directory}, a {@code /proc/PID/task/TID}. Threads may share {@code buffer}. */
@@ -42,8 +44,12 @@ private boolean exited;
   /** Whether the thread can run again only after another thread or a timer wakes it. */
   boolean isWaiting() {
     String function = readFile(waitChannelFile);
-    if (exited || waitFunctions.contains(function)) { return true; }
-    if (function.length() <= 1 && !waitFunctions.isEmpty() && ++runningReadingCount % STATE_READING_INTERVAL != 0) {
+    if (exited || waitFunctions.contains(function)) {
+      return true;
+    }
+    if (function.length() <= 1
+        && !waitFunctions.isEmpty()
+        && ++runningReadingCount % STATE_READING_INTERVAL != 0) {
       return false;
     }
     char state = readState();

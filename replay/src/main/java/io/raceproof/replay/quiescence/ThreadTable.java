@@ -25,7 +25,8 @@ final class ThreadTable {
 
   /** Threads that a request never wakes. The kernel truncates names to 15 characters. */
   private static final Pattern UNRELATED_NAME =
-      Pattern.compile("Signal Dispatch|host-requests|memory-limit|Notification Th|bio_|jemalloc_bg_thd");
+      Pattern.compile(
+          "Signal Dispatch|host-requests|memory-limit|Notification Th|bio_|jemalloc_bg_thd");
 
   private final Set<Path> unrelatedThreads = new HashSet<>();
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(4096);

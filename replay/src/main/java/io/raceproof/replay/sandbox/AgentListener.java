@@ -109,7 +109,8 @@ final class AgentListener implements LoopbackServer.ConnectionHandler {
       waits.removeWaits(
           wait -> wait.connection().equals(connection) && wait.request().id() == request.id());
     } else {
-      startup.handleWait(waits.addWait(process, connection, request)); run.countArrival();
+      startup.handleWait(waits.addWait(process, connection, request));
+      run.countArrival();
     }
   }
 }

@@ -115,7 +115,8 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public boolean hasFreshProcesses() {
-    return pool.listAssignedProcesses().stream().allMatch(process -> process.getState() == State.FRESH);
+    return pool.listAssignedProcesses().stream()
+        .allMatch(process -> process.getState() == State.FRESH);
   }
 
   @Override
@@ -214,9 +215,12 @@ public final class LocalTestbed implements Testbed {
   }
 
   private void startMissingProcesses() {
-    pool.assignProcesses(origins); awaitStartingProcesses(); }
+    pool.assignProcesses(origins);
+    awaitStartingProcesses();
+  }
 
- private void awaitStartingProcesses() { if (startup.isInProgress()) {
+  private void awaitStartingProcesses() {
+    if (startup.isInProgress()) {
       stepper.parkBackgroundWork(startup.awaitReadiness(stepper::prepareDetector));
     }
   }

@@ -24,9 +24,9 @@ public final class ProcessPool {
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
 
   /** Each instance of a service holds its own database connections. */
- private static final int MAX_PARALLEL_SET_COUNT = 5;
+  private static final int MAX_PARALLEL_SET_COUNT = 5;
 
- private final ServiceLauncher launcher;
+  private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
 
   /** By process key, least recently assigned first. */
@@ -58,7 +58,8 @@ public final class ProcessPool {
    * start beside them as far as {@code idleCoreCount} and the memory limit allow.
    */
   synchronized void replaceUsedProcesses(Collection<Origin> origins, int idleCoreCount) {
-    List<ServiceProcess> used = listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
+    List<ServiceProcess> used =
+        listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
     long usedBytes = used.stream().mapToLong(ProcessPool::readResidentBytes).sum();
     used.forEach(ServiceProcess::kill);
     List<Origin> launched = serveOrigins(origins, State.FRESH);
@@ -78,7 +79,9 @@ public final class ProcessPool {
   /** Moves each origin to the next assigned process of its service. */
   synchronized void rotateAssignments() {
     for (List<ServiceProcess> instances :
-        listAssignedProcesses().stream().collect(Collectors.groupingBy(ServiceProcess::getService)).values()) {
+        listAssignedProcesses().stream()
+            .collect(Collectors.groupingBy(ServiceProcess::getService))
+            .values()) {
       Origin previous = instances.get(instances.size() - 1).getOrigin();
       for (ServiceProcess process : instances) {
         Origin current = process.getOrigin();
@@ -109,9 +112,12 @@ public final class ProcessPool {
     return Optional.ofNullable(process);
   }
 
-  /** Returns the ids of the child processes that are not assigned, starting or {@code involved}. */ Set<Long> listUninvolvedProcessIds(List<ServiceProcess> involved) {
+  /** Returns the ids of the child processes that are not assigned, starting or {@code involved}. */
+  Set<Long> listUninvolvedProcessIds(List<ServiceProcess> involved) {
     return listProcesses(
-            process -> process.getOrigin() == null && process.getState() != State.STARTING) .stream().filter(process -> !involved.contains(process))
+            process -> process.getOrigin() == null && process.getState() != State.STARTING)
+        .stream()
+        .filter(process -> !involved.contains(process))
         .map(process -> process.getHandle().pid())
         .collect(Collectors.toSet());
   }
@@ -159,7 +165,7 @@ public final class ProcessPool {
   /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
   private boolean evictProcesses(long neededBytes) {
     long freeBytes = computeFreeBytes();
-for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
+    for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
       if (freeBytes < neededBytes) {
         freeBytes += readResidentBytes(process);
         process.kill();
@@ -169,7 +175,8 @@ for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null))
   }
 
   private long computeFreeBytes() {
-    return memoryLimitBytes - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    return memoryLimitBytes
+        - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
   }
 
   /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
@@ -192,7 +199,8 @@ for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null))
   private boolean assignWarmProcess(Origin origin, State latestState) {
     Optional<Map.Entry<Long, ServiceProcess>> warm =
         processes.entrySet().stream()
-            .filter(entry -> entry.getValue().getOrigin() == null).filter(entry -> entry.getValue().getState().compareTo(latestState) <= 0)
+            .filter(entry -> entry.getValue().getOrigin() == null)
+            .filter(entry -> entry.getValue().getState().compareTo(latestState) <= 0)
             .filter(entry -> entry.getValue().getService().equals(origin.service()))
             .max(Comparator.comparing(entry -> entry.getValue().getState()))
             .map(Map.Entry::copyOf);

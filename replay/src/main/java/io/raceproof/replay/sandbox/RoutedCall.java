@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * either order. The first outcome that it is given is final. Thread-safe.
  */
 final class RoutedCall {
-  private final long gateId; private final Runnable arrivalListener;
+  private final long gateId;
+  private final Runnable arrivalListener;
 
   /** Empty if the connection must be closed. */
   private final CompletableFuture<Optional<RecordedResponse>> outcome = new CompletableFuture<>();
@@ -29,7 +30,8 @@ final class RoutedCall {
   private volatile @Nullable RecordedRequest request;
   private volatile boolean forwarded;
 
-  RoutedCall(long gateId, Runnable arrivalListener) { this.arrivalListener = arrivalListener;
+  RoutedCall(long gateId, Runnable arrivalListener) {
+    this.arrivalListener = arrivalListener;
     this.gateId = gateId;
   }
 
@@ -39,7 +41,8 @@ final class RoutedCall {
 
   /** Holds the caller's connection until the call has an outcome. */
   RecordedResponse awaitResponse(RecordedRequest sentRequest) throws IOException {
-    request = sentRequest; arrivalListener.run();
+    request = sentRequest;
+    arrivalListener.run();
     return outcome.join().orElseThrow(() -> new IOException("the replay failed the call"));
   }
 

@@ -1,6 +1,5 @@
 package io.raceproof.replay.sandbox;
 
-import java.time.Duration;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -8,6 +7,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,7 +33,7 @@ final class RunState {
   private final List<ServiceProcess> openRequests = new ArrayList<>();
 
   private long progressCount;
- private long arrivalCount;
+  private long arrivalCount;
 
   RunState(List<Trace> recordedTraces, boolean perturbed, LongSupplier gateIds) {
     this.gateIds = gateIds;
@@ -64,7 +64,8 @@ final class RunState {
   }
 
   synchronized RoutedCall obtainCall(EventId callId) {
-    return calls.computeIfAbsent(callId, id -> new RoutedCall(gateIds.getAsLong(), this::countArrival));
+    return calls.computeIfAbsent(
+        callId, id -> new RoutedCall(gateIds.getAsLong(), this::countArrival));
   }
 
   synchronized List<RoutedCall> listCalls() {
@@ -100,7 +101,9 @@ final class RunState {
   }
 
   synchronized void closeRequest(ServiceProcess process) {
-    openRequests.remove(process); progressCount++; countArrival();
+    openRequests.remove(process);
+    progressCount++;
+    countArrival();
   }
 
   synchronized List<ServiceProcess> listProcessesWithOpenRequests() {
@@ -122,7 +125,9 @@ final class RunState {
     return arrivalCount;
   }
 
-  /** Waits at most {@code timeout} for the count to pass {@code previousCount}. May return early. */
+  /**
+   * Waits at most {@code timeout} for the count to pass {@code previousCount}. May return early.
+   */
   @SuppressWarnings("WaitNotInLoop")
   synchronized void awaitArrival(long previousCount, Duration timeout) {
     try {

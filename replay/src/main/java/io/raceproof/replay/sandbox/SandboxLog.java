@@ -1,7 +1,7 @@
 package io.raceproof.replay.sandbox;
 
-import java.util.Set;
 import java.time.Instant;
+import java.util.Set;
 
 /**
  * Diagnostics on standard error. With {@link #VARIABLE} set to {@code jobs} a sandbox prints the

@@ -21,8 +21,8 @@ final class ServiceLauncher {
           "-XX:+NeverActAsServerClassMachine",
           "-XX:MaxRAM=3g",
           "-XX:ReservedCodeCacheSize=96m",
- // Avoids the full collections that a growing metaspace triggers during start-up.
- "-XX:MetaspaceSize=256m",
+          // Avoids the full collections that a growing metaspace triggers during start-up.
+          "-XX:MetaspaceSize=256m",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
           "-XX:-UsePerfData",

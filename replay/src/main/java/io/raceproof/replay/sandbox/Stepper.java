@@ -24,9 +24,9 @@ final class Stepper {
   private static final Duration SILENT_STEP_TIMEOUT = Duration.ofMillis(20);
 
   /** Scans before a task reaches its next gate are wasted, but a blocked task never gets there. */
- private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(5);
+  private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(5);
 
- private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
 
   /** A longer sleep outside any trace keeps a main thread from exiting, and must never end. */
   private static final Duration MAX_LOOP_INTERVAL = Duration.ofDays(1);
@@ -44,7 +44,7 @@ final class Stepper {
 
   private List<ServiceProcess> parkingProcesses = List.of();
 
- private record JobRun(ServiceProcess process, String name, long traceId) {}
+  private record JobRun(ServiceProcess process, String name, long traceId) {}
 
   Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
     this.pool = pool;
@@ -62,7 +62,10 @@ final class Stepper {
   void runStep(Runnable action) {
     RunState run = currentRun.get();
     long progressCount = run.getProgressCount();
-    long arrivalCount = run.getArrivalCount(); action.run(); run.awaitArrival(arrivalCount, ARRIVAL_TIMEOUT); awaitQuiescence();
+    long arrivalCount = run.getArrivalCount();
+    action.run();
+    run.awaitArrival(arrivalCount, ARRIVAL_TIMEOUT);
+    awaitQuiescence();
     long startNanos = System.nanoTime();
     while ((run.getProgressCount() == progressCount
             || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
@@ -124,15 +127,16 @@ final class Stepper {
   }
 
   /** Ends the work that start-up left unfinished, and brings each loop to its first gate. */
-  void parkBackgroundWork(List<ServiceProcess> readyProcesses) { parkingProcesses = readyProcesses;
- releaseWaits(
+  void parkBackgroundWork(List<ServiceProcess> readyProcesses) {
+    parkingProcesses = readyProcesses;
+    releaseWaits(
         wait -> readyProcesses.contains(wait.process()) && isLoopSleep(wait, MAX_INITIAL_DELAY));
     drainWaits(
         wait ->
             readyProcesses.contains(wait.process())
                 && (wait.getKind() == Wait.Kind.COMMAND
                     || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)));
- parkingProcesses = List.of();
+    parkingProcesses = List.of();
   }
 
   /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */

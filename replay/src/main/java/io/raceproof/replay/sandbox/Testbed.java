@@ -30,7 +30,8 @@ public interface Testbed {
    */
   void startProcesses(Set<Origin> origins);
 
-  /** Replaces the assigned processes with ones that have served no request. */ void restartProcesses();
+  /** Replaces the assigned processes with ones that have served no request. */
+  void restartProcesses();
 
   /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();

@@ -1,10 +1,10 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,10 +70,16 @@ public final class ScheduleSearch {
           plan.eventsByActor().get(actor).stream()
               .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
               .filter(plan.liveSet()::contains)
-              .map(event -> new RunStep(actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE))
+              .map(
+                  event ->
+                      new RunStep(
+                          actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE))
               .toList());
     }
-    return new Schedule(Schedule.Mode.SUSPECT, new ScheduleSearch(operations).listProductionSegments(counterparts), plan.listActors());
+    return new Schedule(
+        Schedule.Mode.SUSPECT,
+        new ScheduleSearch(operations).listProductionSegments(counterparts),
+        plan.listActors());
   }
 
   public List<Schedule> listSchedules(Counterparts counterparts) {

@@ -1,6 +1,5 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Bundle;
@@ -9,6 +8,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.sandbox.ServiceCheck;
 import java.io.IOException;
@@ -38,9 +38,15 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Replays {@code candidate}. A failure of the sandbox is an inconclusive verdict. */
-  public Verdict proveCandidate(Candidate candidate, Configuration configuration) { return proveCandidate(candidate, configuration, ProvenCauses.NONE); }
+  public Verdict proveCandidate(Candidate candidate, Configuration configuration) {
+    return proveCandidate(candidate, configuration, ProvenCauses.NONE);
+  }
 
-  Verdict proveCandidate(Candidate candidate, Configuration configuration, ProvenCauses provenCauses) { return requestVerdict( new HostRequest.ProveCandidate(candidate, configuration.declarations(), provenCauses), configuration);
+  Verdict proveCandidate(
+      Candidate candidate, Configuration configuration, ProvenCauses provenCauses) {
+    return requestVerdict(
+        new HostRequest.ProveCandidate(candidate, configuration.declarations(), provenCauses),
+        configuration);
   }
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */

@@ -1,8 +1,5 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.replay.proof.ProvenCauses;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
@@ -10,11 +7,13 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.sandbox.SandboxException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +55,9 @@ public final class SandboxWorker implements AutoCloseable {
 
   private final Set<Long> leasedJobIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong completedJobCount = new AtomicLong();
-  private final AtomicReference<ProvenCauses> provenCauses = new AtomicReference<>(ProvenCauses.NONE); private final ExecutorService threads =
+  private final AtomicReference<ProvenCauses> provenCauses =
+      new AtomicReference<>(ProvenCauses.NONE);
+  private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-worker"));
 
   /** A snapshot of the worker's load. */
@@ -149,12 +151,16 @@ public final class SandboxWorker implements AutoCloseable {
     try {
       Verdict verdict =
           job.bundle() == null
-              ? slot.proveCandidate(candidate, configuration.get(), Objects.requireNonNull(provenCauses.get()))
+              ? slot.proveCandidate(
+                  candidate, configuration.get(), Objects.requireNonNull(provenCauses.get()))
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
           queue.completeJob(workerId, job.jobId(), verdict);
-          completedJobCount.incrementAndGet(); if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) { provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof())); }
+          completedJobCount.incrementAndGet();
+          if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
+            provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));
+          }
           return;
         } catch (IOException e) {
           LOGGER.debug("cannot deliver the verdict of job " + job.jobId(), e);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.example.sandboxed.SampleService;
+import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -15,6 +16,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.replay.isolation.RunConfined;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -226,6 +228,19 @@ class LocalTestbedIT {
   }
 
   @Test
+  void objectPoolLeavesStepLabelsUnchanged() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    Set<Label> labels = new HashSet<>();
+    for (String uri : List.of("/call", "/pooled", "/pooled")) {
+      fixture.injectRequest(FIRST, 1, uri);
+      labels.add(fixture.getOnlyGate(Gate.Call.class).event().position().label());
+      fixture.answerCall("ok");
+      fixture.beginNextRun();
+    }
+    assertThat(labels).hasSize(1);
+  }
+
+  @Test
   void exchangesInstancesAndNeverRestartsOntoAUsedProcess() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST, SECOND);
     fixture.injectRequest(FIRST, 1, "/count");
@@ -247,7 +262,8 @@ class LocalTestbedIT {
     }
   }
 
-  @Test void checkNamesTheCauseOfAFailedStart() throws IOException {
+  @Test
+  void checkNamesTheCauseOfAFailedStart() throws IOException {
     LocalTestbed testbed = TestbedFixture.startRun().getTestbed();
 
     assertThat(testbed.checkService("unlisted").detail()).contains("not in the catalog");

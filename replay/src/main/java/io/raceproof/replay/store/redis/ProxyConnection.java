@@ -1,9 +1,6 @@
 package io.raceproof.replay.store.redis;
 
-import io.raceproof.protocol.codec.FormatException;
-import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.redis.RedisCommand;
-import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.Resp;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -13,7 +10,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /**
@@ -38,9 +34,12 @@ final class ProxyConnection {
   }
 
   /** Attaches a new connection to the selection keys of both channels. */
-  static void registerChannels(Selector selector, SocketChannel client, SocketChannel server, Rewriter rewriter) throws IOException {
+  static void registerChannels(
+      Selector selector, SocketChannel client, SocketChannel server, Rewriter rewriter)
+      throws IOException {
     ProxyConnection connection =
-        new ProxyConnection(new Endpoint(client, selector), new Endpoint(server, selector), rewriter);
+        new ProxyConnection(
+            new Endpoint(client, selector), new Endpoint(server, selector), rewriter);
     connection.client.key.attach(connection);
     connection.server.key.attach(connection);
   }
@@ -51,7 +50,8 @@ final class ProxyConnection {
       boolean open = (readyKey.equals(client.key) ? client : server).readAvailable();
       forwardCommands();
       if (server.input.position() > 0) {
-        client.output.add(ByteBuffer.wrap(Arrays.copyOf(server.input.array(), server.input.position())));
+        client.output.add(
+            ByteBuffer.allocate(server.input.position()).put(server.input.flip()).flip());
         server.input.clear();
       }
       server.writePending();
@@ -68,7 +68,8 @@ final class ProxyConnection {
 
   private void forwardCommands() throws IOException {
     ByteBuffer buffer = client.input.flip();
-    ByteArrayInputStream stream = new ByteArrayInputStream(buffer.array(), 0, buffer.limit());
+    ByteArrayInputStream stream =
+        new ByteArrayInputStream(buffer.array(), buffer.arrayOffset(), buffer.limit());
     while (buffer.hasRemaining()) {
       RedisCommand command;
       try {

@@ -1,10 +1,8 @@
 package io.raceproof.replay.store.redis;
 
-import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisPoll;
-import io.raceproof.protocol.redis.Resp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -88,7 +86,10 @@ final class RedisProxy implements Closeable {
       client.setOption(StandardSocketOptions.TCP_NODELAY, true);
       CommandRewriter.Session session = rewriter.openSession();
       ProxyConnection.registerChannels(
-          selector, client, server.openConnection(), command -> trackPoll(session.rewriteCommand(command)));
+          selector,
+          client,
+          server.openConnection(),
+          command -> trackPoll(session.rewriteCommand(command)));
     }
   }
 

@@ -26,7 +26,6 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class RedisServer implements Closeable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
-  
 
   private final Process process;
   private final Path socketPath;
@@ -95,7 +94,8 @@ final class RedisServer implements Closeable {
   }
 
   /** Writes to the channel itself: on JDK 17 its output stream waits for a blocked reader. */
-  private static void sendCommand(SocketChannel connection, RedisCommand command) throws IOException {
+  private static void sendCommand(SocketChannel connection, RedisCommand command)
+      throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(command.toBytes().unwrap());
     while (buffer.hasRemaining()) {
       connection.write(buffer);
@@ -119,7 +119,7 @@ final class RedisServer implements Closeable {
 
   /** Wakes the server, which checks the timeouts of blocked polls only when it wakes. */
   void expireBlockedPolls() throws IOException {
-    
+
     executeCommand(0, RedisCommand.of("PING"));
   }
 

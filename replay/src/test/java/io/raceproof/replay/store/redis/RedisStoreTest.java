@@ -71,10 +71,13 @@ class RedisStoreTest {
 
     client.sendCommand(RedisCommand.of("SET", "document", value));
 
-    assertThat(client.sendCommand(RedisCommand.of("GET", "document")).asBytes().toUtf8().equals(value)).isTrue();
+    assertThat(
+            client.sendCommand(RedisCommand.of("GET", "document")).asBytes().toUtf8().equals(value))
+        .isTrue();
   }
 
-  @Test void acceptsAnyCredentialsAndSnapshotsEachDatabase() throws IOException {
+  @Test
+  void acceptsAnyCredentialsAndSnapshotsEachDatabase() throws IOException {
     assertThat(client.sendCommand("AUTH secret")).isEqualTo("OK");
     assertThat(client.sendCommand("HELLO 3 AUTH shop secret SETNAME pool")).contains("proto, 3");
     client.sendCommand("SELECT 3");
