@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -33,6 +34,9 @@ final class GeneratedEmitter {
   private static final int MAX_IN_FLIGHT_COUNT = 5;
   private static final long RETRY_MILLIS = 500;
 
+  /** Detects a server that was lost without a reset. Overload alone should not reach it. */
+  private static final int REPLY_TIMEOUT_MILLIS = 5000;
+
   private final LoadRun run;
   private final EventLoop loop;
   private final int index;
@@ -42,6 +46,7 @@ final class GeneratedEmitter {
   private final Set<Long> inFlight = new HashSet<>();
   private @Nullable Channel channel;
   private int failureCount;
+  private long waitingSinceNanos;
 
   /** Shrinks on a refusal and grows on an acknowledgement, as a real emitter's window does. */
   private int windowSize = MAX_IN_FLIGHT_COUNT;
@@ -72,6 +77,7 @@ final class GeneratedEmitter {
     loop.schedule(
         () -> {
           unsent.add(sequence);
+          closeIfTimedOut();
           sendBatches();
           if (!isLast(sequence)) {
             scheduleBatch(sequence + 1);
@@ -87,6 +93,7 @@ final class GeneratedEmitter {
     new Bootstrap()
         .group(loop)
         .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, REPLY_TIMEOUT_MILLIS)
         .handler(new ReplyReader())
         .connect(address)
         .addListener(
@@ -104,9 +111,19 @@ final class GeneratedEmitter {
                 run.target.writeHello(hello, origin, run.startMicros);
                 opened.writeAndFlush(hello);
                 channel = opened;
+                waitingSinceNanos = System.nanoTime();
                 sendBatches();
               }
             });
+  }
+
+  private void closeIfTimedOut() {
+    if (channel == null || inFlight.isEmpty()) {
+      waitingSinceNanos = System.nanoTime();
+    } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitingSinceNanos)
+        > REPLY_TIMEOUT_MILLIS) {
+      channel.close();
+    }
   }
 
   private void handleDisconnect() {
@@ -153,6 +170,7 @@ final class GeneratedEmitter {
 
     @Override
     protected void handleBody(byte[] body) {
+      waitingSinceNanos = System.nanoTime();
       BatchTarget.Reply reply = run.target.readReply(body);
       if (reply.kind() == BatchTarget.Reply.Kind.OTHER || !inFlight.remove(reply.sequence())) {
         return;
