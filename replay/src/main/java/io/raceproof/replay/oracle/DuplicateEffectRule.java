@@ -9,10 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** An outside effect was accepted more often than in any serial run. */
 final class DuplicateEffectRule implements HarmRule {
+  private static final Pattern SUCCESS_CODE = Pattern.compile("0+|20[0-2]");
+
   @Override
   public Optional<Judgment> evaluate(Comparison comparison) {
     // One call repeated while another is skipped leaves the total unchanged, so count both ways.
@@ -102,7 +105,11 @@ final class DuplicateEffectRule implements HarmRule {
     boolean sameReceipt =
         bodies.size() == 1
             && Text.splitTokens(bodies.get(0))
-                .anyMatch(token -> Text.containsDigit(token) && !inputs.isDataToken(token));
+                .anyMatch(
+                    token ->
+                        Text.containsDigit(token)
+                            && !SUCCESS_CODE.matcher(token).matches()
+                            && !inputs.isDataToken(token));
     return !sameReceipt
         && calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED);
   }

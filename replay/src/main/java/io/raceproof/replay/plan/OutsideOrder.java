@@ -55,7 +55,10 @@ public final class OutsideOrder {
    * issue order.
    */
   public boolean rulesOutHarm() {
-    return ordersAllConflicts(0, 1) || (plan.issueOrder().isEmpty() && ordersAllConflicts(1, 0));
+    List<Integer> issueOrder = plan.issueOrder();
+    return issueOrder.isEmpty()
+        ? (ordersAllConflicts(0, 1) || ordersAllConflicts(1, 0))
+        : ordersAllConflicts(issueOrder.get(0), issueOrder.get(1));
   }
 
   /**

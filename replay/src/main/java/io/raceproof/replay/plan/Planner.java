@@ -112,7 +112,9 @@ public final class Planner {
   private List<Event> listRoots() {
     List<Event> roots =
         Stream.of(first, second).map(this::getRoot).sorted(Events.BY_START).toList();
-    return isIssuedBefore(roots.get(1), roots.get(0)) ? List.of(roots.get(1), roots.get(0)) : roots;
+    return new IssueOrder(recording).isIssuedBefore(roots.get(1), roots.get(0))
+        ? List.of(roots.get(1), roots.get(0))
+        : roots;
   }
 
   private ReplayPlan createPlan(ActorSet actors) {
@@ -134,8 +136,7 @@ public final class Planner {
     }
     LiveSet liveSet = new LiveSet(recording, eventsByActor, declarations, inCatalog);
     liveSet.addRequired(List.of(first, second));
-    boolean ordered =
-        actors.roots().size() == 2 && isIssuedBefore(actors.roots().get(0), actors.roots().get(1));
+
     Resource contested =
         first.accesses().stream()
             .map(Access::resource)
@@ -149,7 +150,7 @@ public final class Planner {
         actors,
         eventsByActor,
         liveSet,
-        ordered ? List.of(0, 1) : List.of());
+        new IssueOrder(recording).listActors(actors, first, second));
   }
 
   private void addWithDeliveries(Event event, List<Event> events, Set<Long> assignedTraceIds) {
@@ -165,48 +166,6 @@ public final class Planner {
             .forEach(each -> addWithDeliveries(each, events, assignedTraceIds));
       }
     }
-  }
-
-  /**
-   * Whether the work that the root entry {@code earlier} starts was issued before that of {@code
-   * later}.
-   */
-  private boolean isIssuedBefore(Event earlier, Event later) {
-    Optional<Event> earlierPublish = recording.findPublish(earlier);
-    Optional<Event> laterPublish = recording.findPublish(later);
-    if (laterPublish
-        .filter(publish -> publish.position().traceId() == earlier.position().traceId())
-        .isPresent()) {
-      return true;
-    }
-    if (earlierPublish.isPresent()
-        && laterPublish.isPresent()
-        && earlierPublish.get().position().traceId() == laterPublish.get().position().traceId()) {
-      return earlierPublish
-          .get()
-          .position()
-          .label()
-          .precedes(laterPublish.get().position().label());
-    }
-    if (earlierPublish.isEmpty() && laterPublish.isEmpty() && Events.shareQueue(earlier, later)) {
-      // The publisher is unwatched, so the queue's order is the only record of the issue order.
-      return !Events.shareMessage(earlier, later)
-          && Events.isCertainlyBefore(
-              earlier.position().startMicros(), earlier, later.position().startMicros(), later);
-    }
-    Event answered = earlierPublish.flatMap(this::findRoot).orElse(earlier);
-    Event next = laterPublish.flatMap(this::findRoot).orElse(later);
-    return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
-        && answered.position().endMicros() <= next.position().startMicros()
-        && (Events.isCertainlyBefore(
-                answered.position().endMicros(), answered, next.position().startMicros(), next)
-            || earlierPublish.isPresent()
-            || laterPublish.isPresent()
-            || !recording.followsByValues(answered, next));
-  }
-
-  private Optional<Event> findRoot(Event event) {
-    return recording.getTrace(event.position().traceId()).findRootEntry();
   }
 
   private Event getRoot(Event event) {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param issueOrder the causal order in which the actors' conflicting operations were issued, where
  *     one exists and nothing enforces it: two messages by their publishes, work after a response
  *     before the client's next request, the rest of a publisher before the delivery. Empty for
- *     independent actors, parallel branches and retries
+ *     independent actors, awaited branches and retries
  * @param suspect a run that production could perform. It may be serial if it reverses {@code
  *     issueOrder} or an invariant uses {@code previous}
  * @param patternUsages how the fleet uses the key patterns of the candidate's traces

@@ -51,7 +51,17 @@ public final class TraceBuilder {
 
   /** Adds a command on {@code key} that lasts one microsecond and reads or writes {@code value}. */
   public TraceBuilder addAccess(long micros, AccessType type, String key, long value) {
-    ValueSummary summary = ValueSummary.ofNumber(value);
+    return addCommand(clock.nextLabel(), micros, type, key, ValueSummary.ofNumber(value));
+  }
+
+  /** Forks a task that is never joined, with one command on {@code key}. */
+  TraceBuilder addForkedAccess(long micros, AccessType type, String key, ValueSummary summary) {
+    return addCommand(
+        TaskClock.startBranch(clock.forkBranch()).nextLabel(), micros, type, key, summary);
+  }
+
+  private TraceBuilder addCommand(
+      Label label, long micros, AccessType type, String key, ValueSummary summary) {
     Operation operation =
         new Operation(
             Protocol.REDIS,
@@ -61,7 +71,7 @@ public final class TraceBuilder {
             Completion.REPLIED);
     return addEvent(
         EventKind.COMMAND,
-        new Position(traceId, clock.nextLabel(), startMicros, micros, micros + 1),
+        new Position(traceId, label, startMicros, micros, micros + 1),
         operation,
         List.of(
             new Access(

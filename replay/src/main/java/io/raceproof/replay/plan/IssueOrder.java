@@ -1,0 +1,120 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.replay.run.Experiment;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Derives {@link Experiment#issueOrder()} from a recording. */
+record IssueOrder(Recording recording) {
+  /** {@code first} and {@code second} are the conflicting events. */
+  List<Integer> listActors(ActorSet actors, Event first, Event second) {
+    if (actors instanceof ActorSet.Branches branches) {
+      boolean firstInBranch = first.getPath().isInside(branches.branch());
+      return orderBranches(
+          branches.branch(), firstInBranch ? first : second, firstInBranch ? second : first);
+    }
+    return actors.size() == 2 && isIssuedBefore(actors.roots().get(0), actors.roots().get(1))
+        ? List.of(0, 1)
+        : List.of();
+  }
+
+  /**
+   * Two tasks that a handler starts and does not wait for are like two messages. A task that looked
+   * for what its parent went on to create is like a message that was published too early. Both
+   * count only where production reversed them, because a deliberate delay may be what orders them.
+   */
+  private List<Integer> orderBranches(StepPath branch, Event inside, Event outside) {
+    Optional<Event> call = findCall(inside, branch.depth());
+    if (call.filter(each -> each.operation().completion() != Completion.REPLIED).isPresent()) {
+      return List.of();
+    }
+    boolean siblings =
+        outside.getPath().depth() > branch.depth()
+            && findCall(outside, branch.depth()).stream()
+                .allMatch(
+                    other ->
+                        call.map(Events::describeRoute)
+                            .equals(Optional.of(Events.describeRoute(other))));
+    if (!siblings) {
+      return findsNothing(inside) ? List.of(1, 0) : List.of();
+    }
+    boolean outlivesResponse =
+        recording
+            .streamEnclosingEntries(inside)
+            .filter(
+                entry ->
+                    entry.getPath().depth() == branch.depth()
+                        && !entry.operation().response().isEmpty())
+            .anyMatch(entry -> endsBefore(entry, inside));
+    boolean related = inside.site().equals(outside.site()) || findsNothing(outside);
+    return (outlivesResponse && related && endsBefore(outside, inside)) ? List.of(0, 1) : List.of();
+  }
+
+  private static boolean findsNothing(Event command) {
+    return command.accesses().stream()
+        .allMatch(
+            access ->
+                !access.type().isWrite() && access.before().kind() == ValueSummary.Kind.ABSENT);
+  }
+
+  private static boolean endsBefore(Event first, Event second) {
+    return Events.isCertainlyBefore(
+        first.position().endMicros(), first, second.position().endMicros(), second);
+  }
+
+  /** Finds the call at {@code depth} on the path to {@code event}. A forked task has none. */
+  private Optional<Event> findCall(Event event, int depth) {
+    return recording
+        .findEvent(new EventId(event.position().traceId(), event.getPath().getPrefix(depth)))
+        .filter(step -> step.kind() == EventKind.CALL);
+  }
+
+  /**
+   * Whether the work that the root entry {@code earlier} starts was issued before that of {@code
+   * later}.
+   */
+  boolean isIssuedBefore(Event earlier, Event later) {
+    Optional<Event> earlierPublish = recording.findPublish(earlier);
+    Optional<Event> laterPublish = recording.findPublish(later);
+    if (laterPublish
+        .filter(publish -> publish.position().traceId() == earlier.position().traceId())
+        .isPresent()) {
+      return true;
+    }
+    if (earlierPublish.isPresent()
+        && laterPublish.isPresent()
+        && earlierPublish.get().position().traceId() == laterPublish.get().position().traceId()) {
+      return earlierPublish
+          .get()
+          .position()
+          .label()
+          .precedes(laterPublish.get().position().label());
+    }
+    if (earlierPublish.isEmpty() && laterPublish.isEmpty() && Events.shareQueue(earlier, later)) {
+      // The publisher is unwatched, so the queue's order is the only record of the issue order.
+      return !Events.shareMessage(earlier, later)
+          && Events.isCertainlyBefore(
+              earlier.position().startMicros(), earlier, later.position().startMicros(), later);
+    }
+    Event answered = earlierPublish.flatMap(this::findRoot).orElse(earlier);
+    Event next = laterPublish.flatMap(this::findRoot).orElse(later);
+    return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
+        && answered.position().endMicros() <= next.position().startMicros()
+        && (Events.isCertainlyBefore(
+                answered.position().endMicros(), answered, next.position().startMicros(), next)
+            || earlierPublish.isPresent()
+            || laterPublish.isPresent()
+            || !recording.followsByValues(answered, next));
+  }
+
+  private Optional<Event> findRoot(Event event) {
+    return recording.getTrace(event.position().traceId()).findRootEntry();
+  }
+}
