@@ -1,5 +1,6 @@
 package io.raceproof.agent;
 
+import io.raceproof.agent.callsite.CallPathWeaver;
 import io.raceproof.agent.callsite.CallSiteTransformer;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.Hooks;
@@ -47,11 +48,17 @@ public final class AgentInstaller {
       Redactor redactor =
           Redactor.create(
               AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());
-      AgentRuntime.initialize(RecordBackend.start(origin), redactor);
+      AgentRuntime.initialize(
+          RecordBackend.start(origin),
+          redactor,
+          AgentSettings.areCallPathsEnabled()
+              ? CallPathWeaver.install(instrumentation)
+              : SiteCapture.StackWeaver.NONE);
     } else {
       AgentRuntime.initialize(
           new ReplayBackend(origin, ReplayEnvironment.parse(replayEnvironment), instrumentation),
-          Redactor.DISABLED);
+          Redactor.DISABLED,
+          SiteCapture.StackWeaver.NONE);
       hooks.add(0, ReplayBackend.HOOK);
     }
     SiteCapture.openBacktraces(instrumentation);

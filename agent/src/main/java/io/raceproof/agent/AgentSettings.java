@@ -43,6 +43,10 @@ public final class AgentSettings {
     return !"false".equalsIgnoreCase(getOption("redis.preimages"));
   }
 
+  static boolean areCallPathsEnabled() {
+    return !"false".equalsIgnoreCase(getOption("call.paths"));
+  }
+
   static List<String> getRedactedFields() {
     return getList("redact.fields");
   }

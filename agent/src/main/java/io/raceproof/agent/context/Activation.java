@@ -14,6 +14,7 @@ public final class Activation implements AutoCloseable {
   final Kind kind;
   @Nullable Task ownTask;
   @Nullable Iteration iteration;
+  @Nullable Invocation invocation;
   int sleepCount;
   long sleptNanos;
 

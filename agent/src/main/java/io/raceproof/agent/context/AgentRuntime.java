@@ -12,10 +12,11 @@ public final class AgentRuntime {
 
   private AgentRuntime() {}
 
-  public static void initialize(Backend selectedBackend, Redactor selectedRedactor) {
+  public static void initialize(
+      Backend selectedBackend, Redactor selectedRedactor, SiteCapture.StackWeaver stackWeaver) {
     backend = selectedBackend;
     redactor = selectedRedactor;
-    sites = new SiteCapture(backend.getOrigin().service());
+    sites = new SiteCapture(backend.getOrigin().service(), stackWeaver);
   }
 
   public static Backend getBackend() {

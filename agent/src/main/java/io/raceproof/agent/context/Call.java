@@ -26,7 +26,8 @@ public final class Call implements Joinable {
     Task task = Tracer.getOrStartTask();
     return task == null
         ? null
-        : new Call(Step.start(task.scope, task.clock.forkBranch(), Tracer.captureSite(task)));
+        : new Call(
+            Step.start(task.scope, task.clock.forkBranch(), Tracer.captureSite(task, "call")));
   }
 
   /** Returns the value of the request's {@link CausalContext#HEADER_NAME} header. */

@@ -57,7 +57,8 @@ public final class Command {
     if (!backend.isReplay()) {
       return CompletableFuture.allOf();
     }
-    Site site = AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""));
+    Site site =
+        AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""), null, 0);
     Step step =
         Step.start(new EntryScope(0, site, AgentRuntime.getProcessRedactor()), Label.of(0), site);
     return backend.gatePoll(step.createEvent(EventKind.COMMAND, 0, pending, accesses, List.of()));

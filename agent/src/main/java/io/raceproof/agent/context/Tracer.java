@@ -87,7 +87,14 @@ public final class Tracer {
 
   /** Returns the site of an operation that the calling thread performs for {@code task}. */
   public static Site captureSite(Task task) {
-    return AgentRuntime.getSites().captureSite(task.scope.getSite());
+    return captureSite(task, "");
+  }
+
+  /** As {@link #captureSite(Task)}. {@code operation} is a command's name or a SQL template. */
+  public static Site captureSite(Task task, String operation) {
+    return AgentRuntime.getSites()
+        .captureSite(
+            task.scope.getSite(), ThreadContext.getCurrent().top.invocation, operation.hashCode());
   }
 
   /** Makes an entry's {@code task} current until the result is closed. */

@@ -51,7 +51,7 @@ public enum CodeOwner {
   }
 
   /** Whether the class is application code with the same name in every process of a build. */
-  static boolean isStableApplicationClass(String className) {
+  public static boolean isStableApplicationClass(String className) {
     for (String marker : GENERATED_MARKERS) {
       if (className.contains(marker)) {
         return false;

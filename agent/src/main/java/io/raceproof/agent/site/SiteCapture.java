@@ -13,7 +13,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the code site of an operation from the calling thread's stack. Thread-safe. */
+/**
+ * Finds the code site of an operation: from a backtrace or, where the stack's application methods
+ * are woven, from its {@link CallPath}. Thread-safe.
+ */
 public final class SiteCapture {
   private static final int MAX_FRAME_COUNT = 8;
   private static final int MAX_CACHED_SITE_COUNT = 8192;
@@ -26,16 +29,43 @@ public final class SiteCapture {
     "java.util.concurrent.ThreadPoolExecutor$CallerRunsPolicy"
   };
 
+  /** Weaving deoptimizes compiled code, which pays off only for a frequent stack. */
+  private static final int WEAVING_THRESHOLD = 1000;
+
   private static final Pattern SPRING_PROXY =
       Pattern.compile("(.+)\\$\\$(?:EnhancerBy)?SpringCGLIB\\$\\$\\w+");
 
   private final String service;
   private final Map<String, Site> entrySites = new ConcurrentHashMap<>();
 
-  private final Map<Long, Site> sitesByStack = new ConcurrentHashMap<>();
+  private final Map<Long, ResolvedStack> stacks = new ConcurrentHashMap<>();
+  private final Map<Long, SitePrediction> predictions = new ConcurrentHashMap<>();
+  private final StackWeaver weaver;
 
-  public SiteCapture(String service) {
+  /** Makes methods maintain a {@link CallPath}. */
+  public interface StackWeaver {
+    StackWeaver NONE = onWoven -> {};
+
+    /** Starts weaving the calling thread's application methods, without waiting for it. */
+    void weaveCurrentStack(Runnable onWoven);
+  }
+
+  private static final class ResolvedStack {
+    final Site site;
+    final long callPathHash;
+
+    /** Approximate, since threads update it without synchronization. */
+    int captureCount;
+
+    ResolvedStack(Site site, long callPathHash) {
+      this.site = site;
+      this.callPathHash = callPathHash;
+    }
+  }
+
+  public SiteCapture(String service, StackWeaver weaver) {
     this.service = service;
+    this.weaver = weaver;
   }
 
   /** Lets the agent, and not the application, read the backtrace of a {@link Throwable}. */
@@ -50,30 +80,64 @@ public final class SiteCapture {
     Site site = entrySites.get(endpoint);
     return site != null
         ? site
-        : cacheSite(entrySites, endpoint, Site.of(service, endpoint, List.of()));
+        : putBounded(entrySites, endpoint, Site.of(service, endpoint, List.of()));
   }
 
-  /** Returns the calling thread's site inside the entry at {@code entrySite}. */
-  public Site captureSite(Site entrySite) {
-    Throwable stack = new Throwable();
-    Long key = Backtraces.hashStack(stack) + entrySite.id();
-    Site site = sitesByStack.get(key);
-    if (site != null) {
-      return site;
+  /**
+   * Returns the calling thread's site inside the entry at {@code entrySite}.
+   *
+   * @param operationHash tells apart operations that a library performs inside one call
+   */
+  public Site captureSite(Site entrySite, @Nullable CallPath path, int operationHash) {
+    if (path == null) {
+      return resolveStack(entrySite).site;
     }
-    List<CodeFrame> frames = resolveFrames(stack);
-    return cacheSite(
-        sitesByStack,
-        key,
-        Site.of(
-            service,
-            entrySite.endpoint(),
-            frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT))));
+    long key = path.getHash() + path.getReturnedCalleeHash() + entrySite.id() + operationHash;
+    SitePrediction prediction = predictions.get(key);
+    Site predicted = prediction == null ? null : prediction.predictSite();
+    if (predicted != null) {
+      return predicted;
+    }
+    ResolvedStack stack = resolveStack(entrySite);
+    if (prediction == null) {
+      prediction = putBounded(predictions, key, new SitePrediction(stack.site));
+    }
+    // With another hash, the stack has an application frame that the call path does not cover.
+    prediction.checkSite(stack.callPathHash == path.getHash() ? stack.site : null);
+    return stack.site;
+  }
+
+  private ResolvedStack resolveStack(Site entrySite) {
+    Throwable backtrace = new Throwable();
+    Long key = Backtraces.hashStack(backtrace) + entrySite.id();
+    ResolvedStack stack = stacks.get(key);
+    if (stack == null) {
+      List<CodeFrame> frames = resolveFrames(backtrace, true);
+      Site site =
+          Site.of(
+              service,
+              entrySite.endpoint(),
+              frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT)));
+      stack =
+          putBounded(
+              stacks,
+              key,
+              new ResolvedStack(site, CallPath.computeHash(resolveFrames(backtrace, false))));
+    }
+    if (stack.captureCount < WEAVING_THRESHOLD && ++stack.captureCount >= WEAVING_THRESHOLD) {
+      weaver.weaveCurrentStack(predictions::clear);
+    }
+    return stack;
+  }
+
+  /** Whether the frames outside one of {@code className} belong to another task. */
+  public static boolean isTaskBoundary(String className) {
+    return CodeOwner.hasPrefix(className, TASK_BOUNDARIES);
   }
 
   /** Returns the outermost application method on the stack, or null if there is none. */
   public static @Nullable String findOutermostMethod() {
-    List<CodeFrame> frames = resolveFrames(new Throwable());
+    List<CodeFrame> frames = resolveFrames(new Throwable(), true);
     if (frames.isEmpty()) {
       return null;
     }
@@ -82,10 +146,10 @@ public final class SiteCapture {
   }
 
   /** Returns the current task's application frames, innermost first. */
-  private static List<CodeFrame> resolveFrames(Throwable stack) {
+  private static List<CodeFrame> resolveFrames(Throwable stack, boolean includesProxy) {
     List<CodeFrame> frames = new ArrayList<>();
     for (StackTraceElement frame : stack.getStackTrace()) {
-      if (CodeOwner.hasPrefix(frame.getClassName(), TASK_BOUNDARIES)) {
+      if (isTaskBoundary(frame.getClassName())) {
         break;
       }
       if (CodeOwner.isStableApplicationClass(frame.getClassName())) {
@@ -96,7 +160,7 @@ public final class SiteCapture {
                 frame.getMethodName(),
                 fileName,
                 Math.max(0, frame.getLineNumber())));
-      } else if (frames.isEmpty()) {
+      } else if (includesProxy && frames.isEmpty()) {
         addProxiedMethod(frame, frames);
       }
     }
@@ -114,11 +178,11 @@ public final class SiteCapture {
     }
   }
 
-  private static <K> Site cacheSite(Map<K, Site> cache, K key, Site site) {
+  private static <K, V> V putBounded(Map<K, V> cache, K key, V value) {
     if (cache.size() >= MAX_CACHED_SITE_COUNT) {
       cache.clear();
     }
-    cache.put(key, site);
-    return site;
+    cache.put(key, value);
+    return value;
   }
 }

@@ -8,13 +8,13 @@ import org.junit.jupiter.api.Test;
 class SiteCaptureTest {
   @Test
   void anInterceptorsOperationBelongsToTheProxiedMethod() {
-    SiteCapture sites = new SiteCapture("ledger");
+    SiteCapture sites = new SiteCapture("ledger", SiteCapture.StackWeaver.NONE);
     String method =
         new Ledger.$SpringCGLIB$$0()
             .addEntry(
                 () ->
                     sites
-                        .captureSite(sites.getEntrySite("POST /entries"))
+                        .captureSite(sites.getEntrySite("POST /entries"), null, 0)
                         .frames()
                         .get(0)
                         .toString());

@@ -142,7 +142,11 @@ final class SqlCommand {
       Command command =
           Command.beginAt(
               task,
-              Tracer.captureSite(task),
+              Tracer.captureSite(
+                  task,
+                  kind.executesStatements() && !expected.isEmpty()
+                      ? expected.get(0).statement().template()
+                      : kind.name()),
               accesses.stream().mapToLong(access -> access.resource().hashKey()).toArray());
       if (AgentRuntime.getBackend().isReplay()) {
         command.gate(createOperation(Bytes.EMPTY, Completion.PENDING), accesses).join();

@@ -6,6 +6,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
@@ -35,7 +36,8 @@ public final class JdbcRecorder implements Backend {
   }
 
   public void setRedaction(boolean enabled) {
-    AgentRuntime.initialize(this, enabled ? redactor : Redactor.DISABLED);
+    AgentRuntime.initialize(
+        this, enabled ? redactor : Redactor.DISABLED, SiteCapture.StackWeaver.NONE);
   }
 
   public static Connection openConnection(String url) throws SQLException, IOException {
