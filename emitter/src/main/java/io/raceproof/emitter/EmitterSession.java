@@ -107,6 +107,7 @@ public final class EmitterSession {
 
       sendProbe();
     }
+    buffer.sweepCommands();
     sealIfDue(now);
     sendBatches();
   }

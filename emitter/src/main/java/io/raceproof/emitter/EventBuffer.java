@@ -4,24 +4,18 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.HybridClock;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.wire.Frame;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The side of an emitter that a service's threads call. No method waits for I/O, and every event is
@@ -34,27 +28,24 @@ public final class EventBuffer {
   /** A longer event's gap would also cover windows in which the fleet was recording. */
   private static final long MAX_SAMPLED_DURATION_MICROS = 1_000_000;
 
-  private static final int EVENT_OVERHEAD_BYTES = 320;
-  private static final int ACCESS_OVERHEAD_BYTES = 160;
   private static final int MAX_UNWATCHED_COUNT = 32;
   private static final int MAX_DESCRIPTION_LENGTH = 200;
 
-  private final Queue<QueuedEvent> queue = new ConcurrentLinkedQueue<>();
-  private final Set<PendingCommand> pendingCommands = ConcurrentHashMap.newKeySet();
+  private final EventQueue queue;
+  private final AtomicReference<@Nullable PendingCommand> newestCommand = new AtomicReference<>();
   private final Map<UnwatchedKey, Long> unwatchedCounts = new ConcurrentHashMap<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
+
   private final GapRecorder gaps = new GapRecorder();
   private final HybridClock clock;
-  private final long capacityBytes;
+
   private volatile Frame.Sampling sampling = Frame.Sampling.NONE;
 
-  // Confined to the emitter's thread. Held events still count in queuedBytes.
-  private final Queue<QueuedEvent> heldEvents = new ArrayDeque<>();
-  private long heldBytes;
+  /** The commands that were pending at the latest sweep. Confined to the emitter's thread. */
+  private final List<PendingCommand> olderCommands = new ArrayList<>();
 
   EventBuffer(HybridClock clock, long capacityBytes) {
     this.clock = clock;
-    this.capacityBytes = capacityBytes;
+    queue = new EventQueue(capacityBytes);
   }
 
   public HybridClock getClock() {
@@ -62,23 +53,57 @@ public final class EventBuffer {
   }
 
   public void emitEvent(Event event) {
-    emitEvent(event, EventHold.NONE);
+    emitEvent(DeferredEvent.of(event));
   }
 
-  public void emitEvent(Event event, EventHold hold) {
-    long size = estimateBytes(event);
-    long startMicros = event.position().startMicros();
-    if (!sampling.keeps(startMicros)
-        && event.position().endMicros() - startMicros <= MAX_SAMPLED_DURATION_MICROS) {
-      gaps.addEvent(Gap.Cause.SAMPLED_OUT, event);
-    } else if (size > MAX_EVENT_BYTES) {
-      gaps.addEvent(Gap.Cause.OVERSIZED_EVENT, event);
-    } else if (queuedBytes.addAndGet(size) > capacityBytes) {
-      queuedBytes.addAndGet(-size);
-      gaps.addEvent(Gap.Cause.BUFFER_FULL, event);
+  public void emitEvent(DeferredEvent event) {
+    if (isSampledOut(event.startMicros, event.endMicros)) {
+      dropEvent(Gap.Cause.SAMPLED_OUT, event);
+    } else if (event.sizeBytes > MAX_EVENT_BYTES) {
+      dropEvent(Gap.Cause.OVERSIZED_EVENT, event);
     } else {
-      queue.add(new QueuedEvent(event, hold, size));
+      // The service's threads build the events while the emitter's thread cannot keep up.
+      boolean sendable = !queue.isBacklogged() || buildEvent(event);
+      if (sendable && !queue.offerEvent(event)) {
+        dropEvent(Gap.Cause.BUFFER_FULL, event);
+      }
     }
+  }
+
+  private boolean isSampledOut(long startMicros, long endMicros) {
+    return !sampling.keeps(startMicros)
+        && !sampling.keeps(endMicros)
+        && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
+  }
+
+  private void dropEvent(Gap.Cause cause, DeferredEvent dropped) {
+    if (buildEvent(dropped)) {
+      gaps.addEvent(cause, Objects.requireNonNull(dropped.event));
+    }
+  }
+
+  /** Returns false, having recorded a gap, if the event cannot be built or sent. */
+  private boolean buildEvent(DeferredEvent deferred) {
+    if (deferred.event != null) {
+      return true;
+    }
+    try {
+      Event event = deferred.createEvent();
+      if (DeferredEvent.measureContent(event.operation(), event.accesses()) > MAX_EVENT_BYTES) {
+        gaps.addEvent(Gap.Cause.OVERSIZED_EVENT, event);
+        return false;
+      }
+      deferred.event = event;
+      return true;
+    } catch (RuntimeException | LinkageError | StackOverflowError failure) {
+      recordBuildFailure(failure, deferred.startMicros, deferred.endMicros);
+      return false;
+    }
+  }
+
+  private void recordBuildFailure(Throwable failure, long startMicros, long endMicros) {
+    countUnwatched("agent", "cannot build an event: " + failure.getClass().getName());
+    recordGap(Gap.Cause.HOOK_FAILURE, startMicros, endMicros);
   }
 
   /**
@@ -86,8 +111,17 @@ public final class EventBuffer {
    * and end it after emitting the command's event.
    */
   public PendingCommand beginCommand(long... keyHashes) {
+    return beginCommand(() -> keyHashes);
+  }
+
+  /**
+   * {@code keyHashes} runs on the emitter's thread, and only if a seal finds the command pending.
+   */
+  public PendingCommand beginCommand(Supplier<long[]> keyHashes) {
     PendingCommand command = new PendingCommand(keyHashes, clock.readMicros());
-    pendingCommands.add(command);
+    do {
+      command.earlier = newestCommand.get();
+    } while (!newestCommand.compareAndSet(command.earlier, command));
     return command;
   }
 
@@ -119,40 +153,28 @@ public final class EventBuffer {
 
   /** Excludes the events that were held at the latest drain. */
   long getQueuedBytes() {
-    return queuedBytes.get() - heldBytes;
+    return queue.getQueuedBytes();
   }
 
   /** Removes at least the events queued before this call. Only the emitter's thread calls it. */
   void drainEvents(Consumer<Event> consumer) {
-    drainEventsExceptHeld(Long.MAX_VALUE, consumer);
+    queue.drainEvents(Long.MAX_VALUE, this::buildEvent, consumer);
   }
 
   /** As {@link #drainEvents}, except for the events that an {@link EventHold} still holds. */
   void drainReleasedEvents(Consumer<Event> consumer) {
-    drainEventsExceptHeld(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer);
+    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, this::buildEvent, consumer);
   }
 
-  private void drainEventsExceptHeld(long minHeldEndMicros, Consumer<Event> consumer) {
-    int heldCount = heldEvents.size();
-    // A hold that ends during the drain must not let later events overtake earlier ones.
-    Set<EventHold> activeHolds = Collections.newSetFromMap(new IdentityHashMap<>());
-    heldBytes = 0;
-    // An event is counted before it is queued, so the count covers every event in the queues.
-    for (long remainingBytes = queuedBytes.get(); remainingBytes > 0; ) {
-      QueuedEvent queued = heldCount-- > 0 ? heldEvents.poll() : queue.poll();
-      if (queued == null) {
-        return;
-      }
-      remainingBytes -= queued.size;
-      if ((queued.hold.isReleased()
-              && (activeHolds.isEmpty() || !activeHolds.contains(queued.hold)))
-          || queued.event.position().endMicros() < minHeldEndMicros) {
-        queuedBytes.addAndGet(-queued.size);
-        consumer.accept(queued.hold.reviseEvent(queued.event));
-      } else {
-        activeHolds.add(queued.hold);
-        heldEvents.add(queued);
-        heldBytes += queued.size;
+  /** Frees the commands that have ended. The emitter's thread calls it at every tick. */
+  void sweepCommands() {
+    olderCommands.removeIf(command -> command.keyHashes == null);
+    for (PendingCommand next = newestCommand.getAndSet(null); next != null; ) {
+      PendingCommand command = next;
+      next = command.earlier;
+      command.earlier = null;
+      if (command.keyHashes != null) {
+        olderCommands.add(command);
       }
     }
   }
@@ -161,19 +183,15 @@ public final class EventBuffer {
   List<Seal.InFlightAccess> addHeldAccesses(List<Seal.InFlightAccess> inFlight) {
     Map<Long, Long> startByKey = new TreeMap<>();
     inFlight.forEach(access -> startByKey.put(access.keyHash(), access.startMicros()));
-    for (QueuedEvent held : heldEvents) {
-      for (Access access : held.event.accesses()) {
-        startByKey.merge(
-            access.resource().hashKey(), held.event.position().startMicros(), Math::min);
-      }
-    }
+    queue.addHeldAccesses(startByKey);
     return toInFlightAccesses(startByKey);
   }
 
   List<Seal.InFlightAccess> listInFlightAccesses() {
     Map<Long, Long> startByKey = new TreeMap<>();
-    for (PendingCommand command : pendingCommands) {
-      for (long keyHash : command.keyHashes) {
+    sweepCommands();
+    for (PendingCommand command : olderCommands) {
+      for (long keyHash : hashKeys(command)) {
         startByKey.merge(keyHash, command.startMicros, Math::min);
       }
     }
@@ -196,38 +214,35 @@ public final class EventBuffer {
     return operations;
   }
 
-  private static long estimateBytes(Event event) {
-    Operation operation = event.operation();
-    long size =
-        (long) EVENT_OVERHEAD_BYTES
-            + operation.request().length()
-            + operation.response().length()
-            + operation.seedHints().length();
-    for (Access access : event.accesses()) {
-      size +=
-          (long) ACCESS_OVERHEAD_BYTES
-              + access.resource().key().length()
-              + access.resource().field().length();
+  /** Returns no key for a command that has ended. */
+  private long[] hashKeys(PendingCommand command) {
+    Supplier<long[]> keyHashes = command.keyHashes;
+    try {
+      return keyHashes == null ? new long[0] : keyHashes.get();
+    } catch (RuntimeException | LinkageError | StackOverflowError failure) {
+      recordBuildFailure(failure, command.startMicros, clock.readMicros());
+      return new long[0];
     }
-    return size;
   }
 
   /** A command that was sent and whose event is not yet emitted. */
-  public final class PendingCommand {
-    private final long[] keyHashes;
+  public static final class PendingCommand {
     private final long startMicros;
 
-    private PendingCommand(long[] keyHashes, long startMicros) {
+    /** Null once the command has ended. */
+    private volatile @Nullable Supplier<long[]> keyHashes;
+
+    private @Nullable PendingCommand earlier;
+
+    private PendingCommand(Supplier<long[]> keyHashes, long startMicros) {
       this.keyHashes = keyHashes;
       this.startMicros = startMicros;
     }
 
     public void end() {
-      pendingCommands.remove(this);
+      keyHashes = null;
     }
   }
-
-  private record QueuedEvent(Event event, EventHold hold, long size) {}
 
   private record UnwatchedKey(String library, String description) {}
 }

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,7 +80,7 @@ class EmitterSessionTest {
   @Test
   void sealListsAHeldEventUntilItsHoldTimesOut() {
     Event event = SampleEvents.createWrite("stock:1", clock.readMicros(), 10);
-    session.getBuffer().emitEvent(event, () -> false);
+    emitHeldEvent(event);
     advanceMillis(EventHold.TIMEOUT_MICROS / 1000 - 100);
     assertThat(session.getLedger().acknowledged()).isZero();
     assertThat(getLastSeal().inFlight())
@@ -98,15 +99,27 @@ class EmitterSessionTest {
     long lastStartMicros = 0;
     for (int index = 0; index < 5000; index++) {
       lastStartMicros = clock.readMicros();
-      session
-          .getBuffer()
-          .emitEvent(SampleEvents.createWrite("stock:" + index, lastStartMicros, 10), () -> false);
+      emitHeldEvent(SampleEvents.createWrite("stock:" + index, lastStartMicros, 10));
     }
     advanceMillis(1000);
     assertThat(getLastSeal().throughMicros()).isLessThan(lastStartMicros);
     advanceMillis(EventHold.TIMEOUT_MICROS / 1000);
     assertThat(session.getLedger().acknowledged()).isEqualTo(5000);
     assertThat(listGaps()).isEmpty();
+  }
+
+  @Test
+  void eventThatCannotBeBuiltLeavesAGapAndOthersAreSent() {
+    emitDeferredEvent(
+        clock.readMicros(),
+        EventHold.NONE,
+        () -> {
+          throw new IllegalStateException();
+        });
+    emitWrite("stock:1", 10);
+    advanceMillis(500);
+    assertThat(listGaps()).extracting(Gap::cause).containsExactly(Gap.Cause.HOOK_FAILURE);
+    assertThat(session.getLedger().acknowledged()).isOne();
   }
 
   @Test
@@ -230,6 +243,22 @@ class EmitterSessionTest {
 
   private void emitWrite(String key, int byteCount) {
     session.getBuffer().emitEvent(SampleEvents.createWrite(key, clock.readMicros(), byteCount));
+  }
+
+  private void emitHeldEvent(Event event) {
+    emitDeferredEvent(event.position().startMicros(), () -> false, () -> event);
+  }
+
+  private void emitDeferredEvent(long micros, EventHold hold, Supplier<Event> builder) {
+    session
+        .getBuffer()
+        .emitEvent(
+            new DeferredEvent(micros, micros, 100, hold) {
+              @Override
+              public Event createEvent() {
+                return builder.get();
+              }
+            });
   }
 
   private void advanceMillis(long millis) {

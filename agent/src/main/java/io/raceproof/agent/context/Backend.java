@@ -1,13 +1,14 @@
 package io.raceproof.agent.context;
 
 import io.raceproof.agent.weave.UnwatchedCounter;
-import io.raceproof.emitter.EventHold;
+import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,11 @@ public interface Backend extends UnwatchedCounter {
 
   HybridClock getClock();
 
-  /** Accepts a completed event, which {@code hold} may still revise. */
-  void emit(Event event, EventHold hold);
+  /** Accepts the event of a completed operation. */
+  void emit(DeferredEvent event);
 
   /** Holds the keys' windows open until the returned action runs. */
-  default Runnable beginAccess(long[] keyHashes) {
+  default Runnable beginAccess(Supplier<long[]> keyHashes) {
     return () -> {};
   }
 

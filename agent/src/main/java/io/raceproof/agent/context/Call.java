@@ -65,10 +65,10 @@ public final class Call implements Joinable {
   }
 
   /** Emits the event. Only the first call has an effect. */
-  public void finish(Operation operation) {
+  public void finish(ContentSource content) {
     if (emitted.compareAndSet(false, true)) {
       long endMicros = repliedMicros == 0 ? Step.readClock() : repliedMicros;
-      step.scope().emitEvent(step.createEvent(EventKind.CALL, endMicros, operation));
+      step.emitEvent(EventKind.CALL, endMicros, content);
     }
   }
 

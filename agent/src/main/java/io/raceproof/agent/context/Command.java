@@ -2,7 +2,6 @@ package io.raceproof.agent.context;
 
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.Access;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
@@ -10,6 +9,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public final class Command {
   private final Runnable endAccess;
   private volatile long startMicros;
 
-  private Command(Task task, Site site, long[] keyHashes) {
+  private Command(Task task, Site site, Supplier<long[]> keyHashes) {
     this.task = task;
     this.site = site;
     label = task.clock.nextLabel();
@@ -42,11 +42,18 @@ public final class Command {
    */
   public static @Nullable Command begin(long... keyHashes) {
     Task task = Tracer.getOrStartTask();
-    return task == null ? null : new Command(task, Tracer.captureSite(task), keyHashes);
+    return task == null ? null : new Command(task, Tracer.captureSite(task), () -> keyHashes);
   }
 
   /** As {@link #begin(long...)}, for a task and site that were captured earlier. */
   public static Command beginAt(Task task, Site site, long... keyHashes) {
+    return new Command(task, site, () -> keyHashes);
+  }
+
+  /**
+   * As {@link #beginAt(Task, Site, long...)}. {@code keyHashes} may run on any thread, or never.
+   */
+  public static Command beginAt(Task task, Site site, Supplier<long[]> keyHashes) {
     return new Command(task, site, keyHashes);
   }
 
@@ -60,7 +67,7 @@ public final class Command {
     Site site =
         AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""), null, 0);
     Step step =
-        Step.start(new EntryScope(0, site, AgentRuntime.getProcessRedactor()), Label.of(0), site);
+        Step.start(new EntryScope(0, site, AgentRuntime::getProcessRedactor), Label.of(0), site);
     return backend.gatePoll(step.createEvent(EventKind.COMMAND, 0, pending, accesses, List.of()));
   }
 
@@ -79,14 +86,21 @@ public final class Command {
       return CompletableFuture.allOf();
     }
     return backend
-        .gateCommand(createEvent(pending, accesses, List.of()))
+        .gateCommand(
+            createStep()
+                .createEvent(EventKind.COMMAND, Step.readClock(), pending, accesses, List.of()))
         .thenRun(() -> startMicros = Step.readClock());
   }
 
   /** Emits the event. Call it once. */
   public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+    finish(new EventContent(operation, accesses, messages));
+  }
+
+  /** Emits the event, whose content is built later. Call it once. */
+  public void finish(ContentSource content) {
     try {
-      task.scope.emitEvent(createEvent(operation, accesses, messages));
+      createStep().emitEvent(EventKind.COMMAND, Step.readClock(), content);
     } finally {
       endAccess.run();
     }
@@ -97,9 +111,7 @@ public final class Command {
     endAccess.run();
   }
 
-  private Event createEvent(
-      Operation operation, List<Access> accesses, List<MessageLink> messages) {
-    return new Step(task.scope, label, site, state, startMicros)
-        .createEvent(EventKind.COMMAND, Step.readClock(), operation, accesses, messages);
+  private Step createStep() {
+    return new Step(task.scope, label, site, state, startMicros);
   }
 }

@@ -4,7 +4,6 @@ import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.TaskClock;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
@@ -14,6 +13,7 @@ import io.raceproof.protocol.event.TaskState;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The handling of one request, delivery or job run. It emits one event. Thread-safe. */
@@ -35,7 +35,7 @@ public final class Entry {
    * @param contextHeader the request's {@link CausalContext}; null or malformed starts a trace
    */
   public static Entry startRequest(
-      @Nullable String contextHeader, String endpoint, Redactor redactor) {
+      @Nullable String contextHeader, String endpoint, Supplier<Redactor> redactor) {
     Site site = AgentRuntime.getSites().getEntrySite(endpoint);
     CausalContext caller = CausalContext.parseHeader(contextHeader);
     if (caller == null) {
@@ -46,7 +46,7 @@ public final class Entry {
   }
 
   /** Starts a delivery or job run, which has no response. */
-  static Entry startDetached(long traceId, String endpoint, Redactor redactor) {
+  static Entry startDetached(long traceId, String endpoint, Supplier<Redactor> redactor) {
     EntryScope scope =
         new EntryScope(traceId, AgentRuntime.getSites().getEntrySite(endpoint), redactor);
     scope.detach();
@@ -78,14 +78,22 @@ public final class Entry {
   }
 
   /** Emits the entry's event. Only the first call has an effect. */
-  public void finish(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+  public void finish(ContentSource content) {
     if (emitted.compareAndSet(false, true)) {
-      task.scope.releaseEvents();
-      task.scope.emitEvent(createEvent(operation, accesses, messages));
+      createFinalStep().emitEvent(EventKind.ENTRY, readEndMicros(), content);
     }
   }
 
-  Event createEvent(Operation operation, List<Access> accesses, List<MessageLink> messages) {
+  Event createPendingEvent(Operation operation, List<MessageLink> messages) {
+    return createFinalStep()
+        .createEvent(EventKind.ENTRY, readEndMicros(), operation, List.of(), messages);
+  }
+
+  private long readEndMicros() {
+    return respondedMicros == 0 ? Step.readClock() : respondedMicros;
+  }
+
+  private Step createFinalStep() {
     // The route may have been named after the start.
     TaskState initial = step.state();
     TaskState state =
@@ -94,8 +102,6 @@ public final class Entry {
             initial.detached(),
             initial.lockDigest(),
             initial.clockUncertaintyMicros());
-    long endMicros = respondedMicros == 0 ? Step.readClock() : respondedMicros;
-    return new Step(task.scope, step.label(), task.scope.getSite(), state, step.startMicros())
-        .createEvent(EventKind.ENTRY, endMicros, operation, accesses, messages);
+    return new Step(task.scope, step.label(), task.scope.getSite(), state, step.startMicros());
   }
 }

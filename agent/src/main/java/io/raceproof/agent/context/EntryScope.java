@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.EventScrubber;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.emitter.EventHold;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all tasks of one entry share. Thread-safe. */
@@ -22,9 +24,11 @@ final class EntryScope implements EventHold {
   final long traceStartMicros;
   final StepPath entryPath;
   volatile @Nullable Task entryTask;
-  final Redactor redactor;
+
   private final @Nullable CausalContext caller;
   private final List<String> heldLocks = new ArrayList<>();
+  private final Supplier<Redactor> redactorFactory;
+  private @Nullable Redactor redactor;
   private volatile Site site;
   private volatile int lockDigest;
   private volatile boolean detached;
@@ -35,8 +39,8 @@ final class EntryScope implements EventHold {
   private @Nullable EventScrubber scrubber;
 
   /** Creates the scope of a trace's root entry. */
-  EntryScope(long traceId, Site site, Redactor redactor) {
-    this.redactor = redactor;
+  EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
+    this.redactorFactory = redactorFactory;
     this.traceId = traceId;
     this.site = site;
     traceStartMicros = Step.readClock();
@@ -44,8 +48,8 @@ final class EntryScope implements EventHold {
     caller = null;
   }
 
-  EntryScope(CausalContext caller, Site site, Redactor redactor) {
-    this.redactor = redactor;
+  EntryScope(CausalContext caller, Site site, Supplier<Redactor> redactorFactory) {
+    this.redactorFactory = redactorFactory;
     this.caller = caller;
     this.site = site;
     traceId = caller.traceId();
@@ -55,8 +59,11 @@ final class EntryScope implements EventHold {
     detached = caller.detached();
   }
 
-  void emitEvent(Event event) {
-    AgentRuntime.getBackend().emit(event, this);
+  synchronized Redactor getRedactor() {
+    if (redactor == null) {
+      redactor = redactorFactory.get();
+    }
+    return redactor;
   }
 
   /** Ends the hold on events, once the response has revealed the credentials that it issues. */
@@ -71,11 +78,12 @@ final class EntryScope implements EventHold {
 
   @Override
   public Event reviseEvent(Event event) {
-    if (!redactor.getCredentials().hasLateCredentials()) {
+    EntryCredentials credentials = getRedactor().getCredentials();
+    if (!credentials.hasLateCredentials()) {
       return event;
     }
     if (scrubber == null) {
-      scrubber = new EventScrubber(redactor.getCredentials());
+      scrubber = new EventScrubber(credentials);
     }
     return scrubber.scrubEvent(event);
   }
@@ -119,6 +127,10 @@ final class EntryScope implements EventHold {
         state.rootEndpointId(),
         state.detached(),
         state.lockDigest());
+  }
+
+  synchronized boolean holdsLock() {
+    return !heldLocks.isEmpty();
   }
 
   synchronized void setLockHeld(String key, boolean held) {

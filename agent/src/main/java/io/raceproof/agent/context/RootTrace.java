@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A delivery or job run: a trace whose root entry has no caller and no response. */
 public final class RootTrace {
@@ -28,11 +29,12 @@ public final class RootTrace {
   /** Starts the trace without activating it. In replay mode it blocks until admitted. */
   public static RootTrace start(String endpoint, Operation operation, List<MessageLink> messages) {
     Backend backend = AgentRuntime.getBackend();
-    Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry(operation.request());
+    Supplier<Redactor> redactor =
+        () -> AgentRuntime.getProcessRedactor().createForEntry(operation.request());
     Entry entry = Entry.startDetached(Entry.generateTraceId(), endpoint, redactor);
     if (backend.isReplay()) {
       Event pending =
-          entry.createEvent(withCompletion(operation, Completion.PENDING), List.of(), messages);
+          entry.createPendingEvent(withCompletion(operation, Completion.PENDING), messages);
       entry = Entry.startDetached(backend.admitRootEntry(pending), endpoint, redactor);
     }
     return new RootTrace(entry, operation, messages);
@@ -59,7 +61,7 @@ public final class RootTrace {
   }
 
   void emitEntry(Completion completion) {
-    entry.finish(withCompletion(operation, completion), List.of(), messages);
+    entry.finish(new EventContent(withCompletion(operation, completion), List.of(), messages));
   }
 
   private static Operation withCompletion(Operation operation, Completion completion) {

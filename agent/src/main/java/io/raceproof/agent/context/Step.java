@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
@@ -19,6 +20,22 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
 
   static long readClock() {
     return AgentRuntime.getBackend().getClock().readMicros();
+  }
+
+  void emitEvent(EventKind kind, long endMicros, ContentSource source) {
+    AgentRuntime.getBackend()
+        .emit(
+            new DeferredEvent(startMicros, endMicros, source.estimateBytes(), scope) {
+              @Override
+              public Event createEvent() {
+                EventContent content = source.createContent(scope.getRedactor());
+                if (kind == EventKind.ENTRY) {
+                  scope.releaseEvents();
+                }
+                return Step.this.createEvent(
+                    kind, endMicros, content.operation(), content.accesses(), content.messages());
+              }
+            });
   }
 
   Event createEvent(EventKind kind, long endMicros, Operation operation) {

@@ -5,12 +5,8 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.codec.ByteWriter;
-import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.event.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +16,14 @@ import org.jspecify.annotations.Nullable;
  * on one thread at a time, but its replies and its response may arrive on others. Thread-safe.
  */
 public final class Task implements Joinable {
-  /** Values past this count are not recorded; replay derives them. */
-  private static final int MAX_VALUE_COUNT = 512;
 
   /** A task that resubmits itself leaves its trace at this depth below the entry. */
   private static final int MAX_FORK_DEPTH = 64;
 
   final EntryScope scope;
   final TaskClock clock;
-  private final List<ConsumedValue> values = new ArrayList<>();
-  private final List<Runnable> deferredActions = new ArrayList<>();
+  private @Nullable ConsumedValues values;
+  private @Nullable List<Runnable> deferredActions;
   private volatile List<Release> releases = List.of();
 
   /** Joined work outside this task's branch, which this task's joiners join too. */
@@ -66,7 +60,7 @@ public final class Task implements Joinable {
   }
 
   public Redactor getRedactor() {
-    return scope.redactor;
+    return scope.getRedactor();
   }
 
   public @Nullable Object getBackendState() {
@@ -94,6 +88,7 @@ public final class Task implements Joinable {
   public void deferUntilEnd(Runnable action) {
     synchronized (this) {
       if (!ended) {
+        deferredActions = deferredActions == null ? new ArrayList<>(2) : deferredActions;
         deferredActions.add(action);
         return;
       }
@@ -104,6 +99,11 @@ public final class Task implements Joinable {
     } else {
       entryTask.deferUntilEnd(action);
     }
+  }
+
+  /** Whether any task of the entry has acquired a lock and not released it. */
+  public boolean holdsLock() {
+    return scope.holdsLock();
   }
 
   public void acquireLock(String key) {
@@ -137,8 +137,10 @@ public final class Task implements Joinable {
       closeBranch(clock.getBranch(), clock.nextLabel());
       ended = true;
     }
-    deferredActions.forEach(this::deferUntilEnd);
-    deferredActions.clear();
+    if (deferredActions != null) {
+      deferredActions.forEach(this::deferUntilEnd);
+      deferredActions = null;
+    }
   }
 
   @Override
@@ -170,7 +172,8 @@ public final class Task implements Joinable {
     if (!clock.joinBranch(branch, last)) {
       ByteWriter writer = new ByteWriter(32);
       last.writeTo(writer);
-      emitRuntimeEvent(EventKind.JOIN, clock.nextLabel(), writer.toBytes());
+      emitRuntimeEvent(
+          EventKind.JOIN, clock.nextLabel(), EventContent.ofRuntimeRecord(writer.toBytes()));
     } else if (this != scope.entryTask
         && !branch.isInside(clock.getBranch())
         && outerJoins.size() < Label.MAX_UNJOINED_COUNT) {
@@ -184,9 +187,7 @@ public final class Task implements Joinable {
     long value =
         backend.isReplay() ? backend.supplyValue(this, source, callerHash, realValue) : realValue;
     synchronized (this) {
-      if (values.size() < MAX_VALUE_COUNT) {
-        values.add(new ConsumedValue(source, callerHash, value));
-      }
+      values = ConsumedValues.appendValue(values, new ConsumedValue(source, callerHash, value));
     }
     return value;
   }
@@ -200,9 +201,9 @@ public final class Task implements Joinable {
   /** The values take the branch's last step, so that consuming them shifts no other step. */
   private void closeBranch(StepPath branch, Label last) {
     releases = appendRelease(releases, branch, last);
-    if (!values.isEmpty()) {
-      emitRuntimeEvent(EventKind.VALUES, last, ConsumedValue.encodeAll(values));
-      values.clear();
+    if (values != null) {
+      emitRuntimeEvent(EventKind.VALUES, last, values);
+      values = null;
     }
   }
 
@@ -213,10 +214,8 @@ public final class Task implements Joinable {
     return extended;
   }
 
-  private void emitRuntimeEvent(EventKind kind, Label label, Bytes content) {
+  private void emitRuntimeEvent(EventKind kind, Label label, ContentSource content) {
     Step step = Step.start(scope, label, scope.getSite());
-    Operation operation =
-        new Operation(Protocol.RUNTIME, "", content, Bytes.EMPTY, Completion.REPLIED);
-    scope.emitEvent(step.createEvent(kind, step.startMicros(), operation));
+    step.emitEvent(kind, step.startMicros(), content);
   }
 }

@@ -3,8 +3,10 @@ package io.raceproof.agent.http;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.HttpHeader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the first {@link #MAX_BYTES} of an HTTP body as it is transferred. Thread-safe. */
@@ -79,8 +81,13 @@ public final class BodyCapture {
     return content;
   }
 
-  /** Returns the redacted body. {@code contentEncoding} is that header's value, if any. */
-  synchronized HttpBody toBody(@Nullable String contentEncoding, Redactor redactor) {
+  int estimateBytes() {
+    return content.length;
+  }
+
+  /** Returns the redacted body of the message with {@code headers}. */
+  synchronized HttpBody toBody(List<HttpHeader> headers, Redactor redactor) {
+    String contentEncoding = HttpHeader.findValue(headers, "content-encoding").orElse(null);
     byte[] redacted =
         redaction != null
             ? redaction.redactContent(getContent(), redactor)

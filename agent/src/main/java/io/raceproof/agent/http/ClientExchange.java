@@ -2,6 +2,8 @@ package io.raceproof.agent.http;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Call;
+import io.raceproof.agent.context.ContentSource;
+import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Joinable;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
@@ -9,22 +11,27 @@ import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request that an HTTP client sends, whatever the client library. Thread-safe. */
-public final class ClientExchange implements Joinable {
+public final class ClientExchange implements Joinable, ContentSource {
   private final Call call;
   private final RequestHead head;
-  private final Redactor redactor = AgentRuntime.getRedactor();
+
   private final BodyCapture requestBody = new BodyCapture();
   private final BodyCapture responseBody = new BodyCapture();
   private @Nullable HeaderCapture responseHeaders;
+  private Completion outcome = Completion.PENDING;
   private int status;
   private boolean bodiesAtCallee;
   private boolean finished;
@@ -47,8 +54,10 @@ public final class ClientExchange implements Joinable {
     this.call = call;
     this.head = head;
     if (AgentRuntime.getBackend().isReplay()) {
+      List<HttpHeader> headers = head.headers().redactHeaders(Redactor.DISABLED, null);
       call.announce(
-          head.createOperation(HttpBody.AT_CALLEE, Bytes.EMPTY, Completion.PENDING, redactor));
+          createOperation(
+              head.encodeRequest(headers, HttpBody.AT_CALLEE, Redactor.DISABLED), Bytes.EMPTY));
     }
   }
 
@@ -71,7 +80,7 @@ public final class ClientExchange implements Joinable {
     }
     status = statusCode;
     responseHeaders = headers;
-    headers.addCredentialsTo(redactor, EntryCredentials.Source.RESPONSE_HEADER);
+
     bodiesAtCallee =
         call.receiveReply(headers.getContext()) && !headers.areBodiesAtCaller() && !replay;
     boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
@@ -141,17 +150,9 @@ public final class ClientExchange implements Joinable {
       return;
     }
     finished = true;
+    outcome = completion;
     try {
-      Bytes response = Bytes.EMPTY;
-      if (responseHeaders != null && completion == Completion.REPLIED) {
-        response =
-            new RecordedResponse(
-                    status, responseHeaders.getRecorded(), getBody(responseBody, responseHeaders))
-                .encode();
-      }
-      call.finish(
-          head.createOperation(
-              getBody(requestBody, head.headers()), response, completion, redactor));
+      call.finish(this);
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()
@@ -159,9 +160,34 @@ public final class ClientExchange implements Joinable {
     }
   }
 
-  private HttpBody getBody(BodyCapture capture, HeaderCapture headers) {
-    return bodiesAtCallee
-        ? HttpBody.AT_CALLEE
-        : capture.toBody(headers.getContentEncoding(), redactor);
+  @Override
+  public EventContent createContent(Redactor redactor) {
+    List<HttpHeader> requestHeaders = head.headers().redactHeaders(redactor, null);
+    Bytes request =
+        head.encodeRequest(
+            requestHeaders, getBody(requestBody, requestHeaders, redactor), redactor);
+    Bytes response = Bytes.EMPTY;
+    if (responseHeaders != null && outcome == Completion.REPLIED) {
+      List<HttpHeader> headers =
+          responseHeaders.redactHeaders(redactor, EntryCredentials.Source.RESPONSE_HEADER);
+      response =
+          new RecordedResponse(status, headers, getBody(responseBody, headers, redactor)).encode();
+    }
+    return new EventContent(createOperation(request, response));
+  }
+
+  @Override
+  public long estimateBytes() {
+    return head.estimateExchangeBytes(responseHeaders)
+        + requestBody.estimateBytes()
+        + responseBody.estimateBytes();
+  }
+
+  private Operation createOperation(Bytes request, Bytes response) {
+    return new Operation(Protocol.HTTP, head.target(), request, response, outcome);
+  }
+
+  private HttpBody getBody(BodyCapture capture, List<HttpHeader> headers, Redactor redactor) {
+    return bodiesAtCallee ? HttpBody.AT_CALLEE : capture.toBody(headers, redactor);
   }
 }

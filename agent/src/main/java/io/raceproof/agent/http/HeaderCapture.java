@@ -1,37 +1,101 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the redacted headers of one message. Not thread-safe. */
+/** Collects the headers of one message. Not thread-safe. */
 public final class HeaderCapture {
-  private final List<HttpHeader> recorded = new ArrayList<>(4);
-  private List<RedactedValue> credentialValues = List.of();
+  private static final int BYTES_PER_HEADER = 96;
+
+  /** Names alternate with their values. */
+  private String[] fields = new String[16];
+
+  private int fieldCount;
+  private int sizeBytes;
   private @Nullable String context;
-  private @Nullable String contentEncoding;
+
   private long contentLength = -1;
   private boolean chunked;
   private boolean bodiesAtCaller;
 
-  private record RedactedValue(String original, String redacted) {}
-
   /** Adds a header. Those of the transport and of tracing are interpreted, but not recorded. */
   public void add(String name, String value) {
-    String lowerName = name.toLowerCase(Locale.ROOT);
-    switch (lowerName) {
-      case CausalContext.HEADER_NAME -> context = value;
-      case ServerExchange.BODIES_HEADER_NAME -> bodiesAtCaller = true;
-      case "content-length" -> contentLength = parseLength(value);
-      case "transfer-encoding" -> chunked = true;
+    if (hasName(name, CausalContext.HEADER_NAME)) {
+      context = value;
+    } else if (hasName(name, "content-length")) {
+      contentLength = parseLength(value);
+    } else if (hasName(name, "transfer-encoding")) {
+      chunked = true;
+    } else if (hasName(name, ServerExchange.BODIES_HEADER_NAME)) {
+      bodiesAtCaller = true;
+    } else {
+      if (fieldCount == fields.length) {
+        fields = Arrays.copyOf(fields, 2 * fieldCount);
+      }
+      fields[fieldCount++] = name;
+      fields[fieldCount++] = value;
+      sizeBytes += BYTES_PER_HEADER + value.length();
+    }
+  }
+
+  /** Setting bit 5 lowers the case of a letter, and keeps a dash. */
+  private static boolean hasName(String name, String lowerName) {
+    if (name.length() != lowerName.length()) {
+      return false;
+    }
+    for (int index = 0; index < name.length(); index++) {
+      if ((name.charAt(index) | 0x20) != lowerName.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static HeaderCapture of(Map<String, List<String>> headers) {
+    HeaderCapture capture = new HeaderCapture();
+    for (Map.Entry<String, List<String>> header : headers.entrySet()) {
+      String name = header.getKey();
+      List<String> values = header.getValue();
+      // HttpURLConnection lists the status line under a null name.
+      for (int index = 0; name != null && index < values.size(); index++) {
+        capture.add(name, Objects.requireNonNullElse(values.get(index), ""));
+      }
+    }
+    return capture;
+  }
+
+  /**
+   * Returns the headers to record.
+   *
+   * @param source if not null, {@code redactor} then replaces their credentials everywhere
+   */
+  List<HttpHeader> redactHeaders(Redactor redactor, EntryCredentials.@Nullable Source source) {
+    List<HttpHeader> recorded = new ArrayList<>(fieldCount / 2);
+    for (int index = 0; index < fieldCount; index += 2) {
+      String name = fields[index].toLowerCase(Locale.ROOT);
+      if (isRecorded(name)) {
+        String value = fields[index + 1];
+        String redacted = redactor.redactHeader(name, value);
+        recorded.add(new HttpHeader(name, redacted));
+        if (source != null && !redacted.equals(value)) {
+          redactor.getCredentials().addHeader(value, redacted, source);
+        }
+      }
+    }
+    return recorded;
+  }
+
+  private static boolean isRecorded(String lowerName) {
+    return switch (lowerName) {
       case "connection",
           "keep-alive",
           "upgrade",
@@ -40,50 +104,18 @@ public final class HeaderCapture {
           "expect",
           "date",
           "traceparent",
-          "tracestate" -> {}
-      default -> {
-        if (lowerName.equals("content-encoding")) {
-          contentEncoding = value;
-        }
-        String redacted = AgentRuntime.getRedactor().redactHeader(lowerName, value);
-        recorded.add(new HttpHeader(lowerName, redacted));
-        if (!redacted.equals(value)) {
-          credentialValues = credentialValues.isEmpty() ? new ArrayList<>(2) : credentialValues;
-          credentialValues.add(new RedactedValue(value, redacted));
-        }
-      }
-    }
+          "tracestate" ->
+          false;
+      default -> true;
+    };
   }
 
-  public static HeaderCapture of(Map<String, List<String>> headers) {
-    HeaderCapture capture = new HeaderCapture();
-    headers.forEach(
-        (name, values) -> {
-          // HttpURLConnection lists the status line under a null name.
-          for (int index = 0; name != null && index < values.size(); index++) {
-            capture.add(name, Objects.requireNonNullElse(values.get(index), ""));
-          }
-        });
-    return capture;
-  }
-
-  /** Makes {@code redactor} replace these headers' credentials throughout its entry. */
-  void addCredentialsTo(Redactor redactor, EntryCredentials.Source source) {
-    for (RedactedValue value : credentialValues) {
-      redactor.getCredentials().addHeader(value.original, value.redacted, source);
-    }
-  }
-
-  List<HttpHeader> getRecorded() {
-    return recorded;
+  int estimateBytes() {
+    return sizeBytes;
   }
 
   @Nullable String getContext() {
     return context;
-  }
-
-  @Nullable String getContentEncoding() {
-    return contentEncoding;
   }
 
   /** Returns -1 if no length is declared. */

@@ -2,12 +2,11 @@ package io.raceproof.agent.http;
 
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param uri the raw path and query, before redaction
  */
 public record RequestHead(String target, String method, String uri, HeaderCapture headers) {
+  private static final long EXCHANGE_OVERHEAD_BYTES = 512;
   private static final EndpointTree ENDPOINTS = new EndpointTree();
 
   /** Describes a call to the absolute URI {@code url}. */
@@ -51,10 +51,15 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
     return queryIndex < 0 ? uri : uri.substring(0, queryIndex);
   }
 
-  Operation createOperation(
-      HttpBody body, Bytes response, Completion completion, Redactor redactor) {
-    String redactedUri = redactor.redactText(uri);
-    Bytes request = new RecordedRequest(method, redactedUri, headers.getRecorded(), body).encode();
-    return new Operation(Protocol.HTTP, target, request, response, completion);
+  Bytes encodeRequest(List<HttpHeader> redactedHeaders, HttpBody body, Redactor redactor) {
+    return new RecordedRequest(method, redactor.redactText(uri), redactedHeaders, body).encode();
+  }
+
+  /** Estimates the memory of an exchange with this request, without its bodies. */
+  long estimateExchangeBytes(@Nullable HeaderCapture responseHeaders) {
+    return EXCHANGE_OVERHEAD_BYTES
+        + uri.length()
+        + headers.estimateBytes()
+        + (responseHeaders == null ? 0 : responseHeaders.estimateBytes());
   }
 }

@@ -2,7 +2,9 @@ package io.raceproof.agent.http;
 
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.Entry;
+import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.EntryCredentials;
@@ -10,14 +12,16 @@ import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request that an HTTP server handles, whatever the server library. Thread-safe. */
-public final class ServerExchange {
+public final class ServerExchange implements ContentSource {
   /** Marks a response whose entry may lack the request's body, so that the caller records both. */
   static final String BODIES_HEADER_NAME = "raceproof-bodies";
 
@@ -26,6 +30,7 @@ public final class ServerExchange {
   private final BodyCapture requestBody = new BodyCapture();
   private final BodyCapture responseBody = new BodyCapture();
   private @Nullable HeaderCapture responseHeaders;
+  private volatile List<HttpHeader> redactedRequestHeaders = List.of();
   private int status;
   private int dispatchCount;
   private boolean finished;
@@ -43,10 +48,7 @@ public final class ServerExchange {
   public ServerExchange(RequestHead head) {
     this.head = head;
     HeaderCapture headers = head.headers();
-    Redactor redactor =
-        AgentRuntime.getProcessRedactor().createForRequest(head.method(), head.getPath());
-    headers.addCredentialsTo(redactor, EntryCredentials.Source.REQUEST_HEADER);
-    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint(), redactor);
+    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint(), this::createRedactor);
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
   }
 
@@ -97,7 +99,7 @@ public final class ServerExchange {
     }
     status = statusCode;
     responseHeaders = headers;
-    headers.addCredentialsTo(getTask().getRedactor(), EntryCredentials.Source.RESPONSE_HEADER);
+
     CausalContext context = entry.respond();
     if (head.headers().getContext() != null) {
       setHeader.accept(CausalContext.HEADER_NAME, context.formatHeader());
@@ -114,26 +116,45 @@ public final class ServerExchange {
     }
     finished = true;
     try {
-      Redactor redactor = getTask().getRedactor();
-      HttpBody request = requestBody.toBody(head.headers().getContentEncoding(), redactor);
-      Bytes response = Bytes.EMPTY;
-      if (responseHeaders != null) {
-        responseBody.markEnd();
-        redactor.addBareToken(responseBody.getContent());
-        response =
-            new RecordedResponse(
-                    status,
-                    responseHeaders.getRecorded(),
-                    responseBody.toBody(responseHeaders.getContentEncoding(), redactor))
-                .encode();
-      }
-      Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
-      entry.finish(
-          head.createOperation(request, response, completion, redactor), List.of(), List.of());
+      responseBody.markEnd();
+      entry.finish(this);
     } catch (RuntimeException failure) {
       // Stream wrappers call this method outside any advice.
       AgentRuntime.getBackend()
           .reportHookFailure("http", "entry failed: " + failure.getClass().getName());
     }
+  }
+
+  @Override
+  public EventContent createContent(Redactor redactor) {
+    List<HttpHeader> requestHeaders = redactedRequestHeaders;
+    Bytes request =
+        head.encodeRequest(requestHeaders, requestBody.toBody(requestHeaders, redactor), redactor);
+    Bytes response = Bytes.EMPTY;
+    if (responseHeaders != null) {
+      List<HttpHeader> headers =
+          responseHeaders.redactHeaders(redactor, EntryCredentials.Source.RESPONSE_HEADER);
+      redactor.addBareToken(responseBody.getContent());
+      response =
+          new RecordedResponse(status, headers, responseBody.toBody(headers, redactor)).encode();
+    }
+    Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
+    return new EventContent(
+        new Operation(Protocol.HTTP, head.target(), request, response, completion));
+  }
+
+  @Override
+  public long estimateBytes() {
+    return head.estimateExchangeBytes(responseHeaders)
+        + requestBody.estimateBytes()
+        + responseBody.estimateBytes();
+  }
+
+  private Redactor createRedactor() {
+    Redactor redactor =
+        AgentRuntime.getProcessRedactor().createForRequest(head.method(), head.getPath());
+    redactedRequestHeaders =
+        head.headers().redactHeaders(redactor, EntryCredentials.Source.REQUEST_HEADER);
+    return redactor;
   }
 }

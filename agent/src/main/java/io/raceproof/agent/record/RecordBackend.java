@@ -2,20 +2,20 @@ package io.raceproof.agent.record;
 
 import io.raceproof.agent.AgentSettings;
 import io.raceproof.agent.context.Backend;
+import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.emitter.Emitter;
 import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.emitter.EventBuffer;
-import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.concurrent.DaemonThreads;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Record mode: hands events to the emitter, and never blocks. Thread-safe. */
 public final class RecordBackend implements Backend {
@@ -67,12 +67,12 @@ public final class RecordBackend implements Backend {
   }
 
   @Override
-  public void emit(Event event, EventHold hold) {
-    buffer.emitEvent(event, hold);
+  public void emit(DeferredEvent event) {
+    buffer.emitEvent(event);
   }
 
   @Override
-  public Runnable beginAccess(long[] keyHashes) {
+  public Runnable beginAccess(Supplier<long[]> keyHashes) {
     return buffer.beginCommand(keyHashes)::end;
   }
 

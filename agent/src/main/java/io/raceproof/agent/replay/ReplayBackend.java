@@ -4,7 +4,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Hook;
-import io.raceproof.emitter.EventHold;
+import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
@@ -97,8 +97,8 @@ public final class ReplayBackend implements Backend {
   }
 
   @Override
-  public void emit(Event event, EventHold hold) {
-    host.sendMessage(new AgentMessage.EventCompleted(event));
+  public void emit(DeferredEvent event) {
+    host.sendMessage(new AgentMessage.EventCompleted(event.createEvent()));
   }
 
   @Override

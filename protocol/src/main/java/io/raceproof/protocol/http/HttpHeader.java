@@ -9,10 +9,12 @@ import java.util.Optional;
 /** One HTTP header field. {@code name} is in lower case. */
 public record HttpHeader(String name, String value) {
   public static Optional<String> findValue(List<HttpHeader> headers, String name) {
-    return headers.stream()
-        .filter(header -> header.name.equalsIgnoreCase(name))
-        .map(HttpHeader::value)
-        .findFirst();
+    for (HttpHeader header : headers) {
+      if (header.name.equalsIgnoreCase(name)) {
+        return Optional.of(header.value);
+      }
+    }
+    return Optional.empty();
   }
 
   static void writeAll(List<HttpHeader> headers, ByteWriter writer) {

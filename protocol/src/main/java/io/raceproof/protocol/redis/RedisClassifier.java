@@ -112,6 +112,17 @@ public final class RedisClassifier {
     return new Resource(store, RedisText.escapeBytes(key), "");
   }
 
+  /** Returns false only if no effect of {@code request} can be a lock's acquisition. */
+  public static boolean mayAcquireLock(RedisRequest request) {
+    if (request.transaction()) {
+      return true;
+    }
+    RedisCommand command = request.commands().get(0);
+    return command.name().equals("SET")
+        ? command.arguments().size() > 2
+        : command.name().endsWith("NX") || command.name().equals(RedissonCommands.LOCK);
+  }
+
   /** Whether {@code effect} may have acquired a lock, as by creating a string only if absent. */
   public static boolean isLockAcquisition(KeyEffect effect) {
     if (effect instanceof KeyEffect.LockAccess lock) {

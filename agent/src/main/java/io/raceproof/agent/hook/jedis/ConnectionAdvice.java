@@ -36,7 +36,7 @@ final class ConnectionAdvice {
   static void beginCommand(@This Connection connection, @Argument(0) Iterable<?> arguments) {
     List<Bytes> words = new ArrayList<>();
     for (Object argument : arguments) {
-      words.add(Bytes.wrap(((Rawable) argument).getRaw()));
+      words.add(Bytes.wrap(((Rawable) argument).getRaw().clone()));
     }
     JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
   }
@@ -53,7 +53,7 @@ final class ConnectionAdvice {
       List<Bytes> words = new ArrayList<>();
       words.add(Bytes.wrap(name.getRaw()));
       for (byte[] argument : arguments) {
-        words.add(Bytes.wrap(argument));
+        words.add(Bytes.wrap(argument.clone()));
       }
       JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
     }

@@ -2,10 +2,13 @@ package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.ContentSource;
+import io.raceproof.agent.context.EventContent;
+import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
@@ -20,58 +23,63 @@ import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.RedisValue;
 import io.raceproof.protocol.redis.Resp;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A command or transaction that is a step of a trace. */
-final class CommandCall implements RedisCall {
+/**
+ * A command or transaction that is a step of a trace. It holds copies of the arguments and the
+ * reply, which are redacted only when its event is built.
+ */
+final class CommandCall implements RedisCall, ContentSource {
+  private static final long BYTES_PER_ELEMENT = 48;
+
   private final RedisEndpoint endpoint;
   private final RedisRequest request;
-  private final Bytes encodedRequest;
   private final Command step;
-  private final RedisRedaction redaction = new RedisRedaction();
   private final @Nullable RedisCommand probe;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
+  private @Nullable RedisValue reply;
+  private Completion completion = Completion.PENDING;
+  private long replyBytes;
 
   private CommandCall(
-      RedisEndpoint endpoint, RedisRequest request, Command step, @Nullable RedisCommand probe) {
+      RedisEndpoint endpoint,
+      RedisRequest request,
+      Task task,
+      boolean mayProbe,
+      @Nullable Site knownSite) {
     this.endpoint = endpoint;
     this.request = request;
-    this.step = step;
-    this.probe = probe;
-    encodedRequest = request.toBytes();
+    RedisCommand command = request.transaction() ? null : request.commands().get(0);
+    Site site =
+        knownSite != null
+            ? knownSite
+            : Tracer.captureSite(task, command == null ? "EXEC" : command.name());
+    probe =
+        mayProbe && command != null && PreImageSampler.trySample(endpoint, site, command)
+            ? PreImageProbe.createProbe(command)
+            : null;
+    step =
+        Command.beginAt(
+            task,
+            site,
+            () ->
+                hashKeys(endpoint, new RedisRedaction(task.getRedactor()).redactRequest(request)));
   }
 
+  /** The application must not be able to modify the arguments of {@code request}. */
   static @Nullable CommandCall begin(
-      RedisEndpoint endpoint, RedisRequest original, boolean mayProbe, @Nullable Site site) {
-    RedisRequest request = new RedisRedaction().redactRequest(original);
-    List<Bytes> keys = new ArrayList<>(2);
-    for (RedisCommand command : request.commands()) {
-      keys.addAll(CommandTable.findKeys(command));
-    }
-    long[] keyHashes = new long[keys.size()];
-    Arrays.setAll(
-        keyHashes,
-        index -> RedisClassifier.createResource(endpoint.store(), keys.get(index)).hashKey());
-    Command step =
-        site == null
-            ? Command.begin(keyHashes)
-            : Command.beginAt(Objects.requireNonNull(Tracer.getCurrentTask()), site, keyHashes);
-    if (step == null) {
-      return null;
-    }
-    boolean sampled =
-        mayProbe
-            && !original.transaction()
-            && PreImageSampler.trySample(endpoint, step.getSite(), original.commands().get(0));
-    return new CommandCall(
-        endpoint,
-        request,
-        step,
-        sampled ? PreImageProbe.createProbe(original.commands().get(0)) : null);
+      RedisEndpoint endpoint, RedisRequest request, boolean mayProbe, @Nullable Site knownSite) {
+    Task task = Tracer.getOrStartTask();
+    return task == null ? null : new CommandCall(endpoint, request, task, mayProbe, knownSite);
+  }
+
+  private static long[] hashKeys(RedisEndpoint endpoint, RedisRequest request) {
+    return request.commands().stream()
+        .flatMap(command -> CommandTable.findKeys(command).stream())
+        .mapToLong(key -> RedisClassifier.createResource(endpoint.store(), key).hashKey())
+        .toArray();
   }
 
   @Override
@@ -80,8 +88,9 @@ final class CommandCall implements RedisCall {
       return CompletableFuture.allOf();
     }
     return step.gate(
-        endpoint.createOperation(encodedRequest, Completion.PENDING),
-        listAccesses(RedisClassifier.findEffects(request, null)));
+        endpoint.createOperation(request.toBytes(), Completion.PENDING),
+        RedisClassifier.listAccesses(
+            endpoint.store(), request, RedisClassifier.findEffects(request, null)));
   }
 
   @Override
@@ -95,22 +104,23 @@ final class CommandCall implements RedisCall {
   }
 
   @Override
-  public void completeProbe(RedisValue reply) {
-    if (reply instanceof RedisValue.ErrorReply error) {
+  public void completeProbe(RedisValue probeReply) {
+    if (probeReply instanceof RedisValue.ErrorReply error) {
       PreImageSampler.reportRefusal(endpoint, error);
     } else {
-      preImage = redaction.redactValue(reply);
+      preImage = copyValue(probeReply);
     }
   }
 
   @Override
-  public void completeCall(RedisValue reply) {
-    emitEvent(redaction.redactReply(request, reply), Completion.REPLIED);
+  public void completeCall(RedisValue receivedReply) {
+    reply = copyValue(receivedReply);
+    endCall(Completion.REPLIED);
   }
 
   @Override
-  public void failCall(Completion completion) {
-    emitEvent(null, completion);
+  public void failCall(Completion failure) {
+    endCall(failure);
   }
 
   @Override
@@ -118,25 +128,73 @@ final class CommandCall implements RedisCall {
     step.discard();
   }
 
-  private void emitEvent(@Nullable RedisValue reply, Completion completion) {
-    List<KeyEffect> effects = findEffects(reply);
-    for (KeyEffect effect : effects) {
+  @Override
+  public EventContent createContent(Redactor redactor) {
+    RedisRedaction redaction = new RedisRedaction(redactor);
+    RedisRequest redactedRequest = redaction.redactRequest(request);
+    RedisValue redactedReply = reply == null ? null : redaction.redactReply(redactedRequest, reply);
+    List<KeyEffect> effects = findEffects(redactedRequest, redactedReply);
+    Bytes hints =
+        endpoint.encodeHints(
+            ScriptCache.findScripts(request, redaction), redaction.redactValue(preImage));
+    Bytes response = redactedReply == null ? Bytes.EMPTY : Resp.encodeValue(redactedReply);
+    return new EventContent(
+        new Operation(
+            Protocol.REDIS,
+            endpoint.store(),
+            redactedRequest.toBytes(),
+            response,
+            completion,
+            hints),
+        RedisClassifier.listAccesses(endpoint.store(), redactedRequest, effects),
+        RedisClassifier.listMessageLinks(effects));
+  }
+
+  @Override
+  public long estimateBytes() {
+    long total = replyBytes;
+    for (RedisCommand command : request.commands()) {
+      for (Bytes argument : command.arguments()) {
+        total += BYTES_PER_ELEMENT + argument.length();
+      }
+    }
+    return total;
+  }
+
+  private void endCall(Completion outcome) {
+    completion = outcome;
+    // The task's next step needs its locks at once.
+    if (RedisClassifier.mayAcquireLock(request) || step.getTask().holdsLock()) {
+      updateLocks();
+    }
+    step.finish(this);
+  }
+
+  private void updateLocks() {
+    for (KeyEffect effect : findEffects(request, reply)) {
       if (RedisClassifier.isLockAcquisition(effect)) {
         step.getTask().acquireLock(RedisText.escapeBytes(effect.key()));
       } else if (RedisClassifier.isLockRelease(effect)) {
         step.getTask().releaseLock(RedisText.escapeBytes(effect.key()));
       }
     }
-    Bytes hints = endpoint.encodeHints(ScriptCache.findScripts(request), preImage);
-    Bytes response = reply == null ? Bytes.EMPTY : Resp.encodeValue(reply);
-    step.finish(
-        new Operation(
-            Protocol.REDIS, endpoint.store(), encodedRequest, response, completion, hints),
-        listAccesses(effects),
-        RedisClassifier.listMessageLinks(effects));
   }
 
-  private List<KeyEffect> findEffects(@Nullable RedisValue reply) {
+  private RedisValue copyValue(RedisValue value) {
+    replyBytes += BYTES_PER_ELEMENT;
+    if (value instanceof RedisValue.Text text) {
+      replyBytes += text.value().length();
+      return new RedisValue.Text(Bytes.wrap(text.value().unwrap().clone()));
+    }
+    if (value instanceof RedisValue.Array array) {
+      List<RedisValue> elements = new ArrayList<>(array.elements());
+      elements.replaceAll(this::copyValue);
+      return new RedisValue.Array(elements);
+    }
+    return value;
+  }
+
+  private static List<KeyEffect> findEffects(RedisRequest request, @Nullable RedisValue reply) {
     try {
       return RedisClassifier.findEffects(request, reply);
     } catch (FormatException | IndexOutOfBoundsException unexpectedShape) {
@@ -147,9 +205,5 @@ final class CommandCall implements RedisCall {
                   + (request.transaction() ? "EXEC" : request.commands().get(0).name()));
       return RedisClassifier.findEffects(request, null);
     }
-  }
-
-  private List<Access> listAccesses(List<KeyEffect> effects) {
-    return RedisClassifier.listAccesses(endpoint.store(), request, effects);
   }
 }

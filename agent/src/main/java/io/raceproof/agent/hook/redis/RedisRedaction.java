@@ -31,8 +31,16 @@ final class RedisRedaction {
 
   private static final int MAX_FIELD_NAME_LENGTH = 64;
 
-  /** That of the sending task, because a reply may arrive on another thread. */
-  private final Redactor redactor = AgentRuntime.getRedactor();
+  private final Redactor redactor;
+
+  /** Uses the current task's redactor. */
+  RedisRedaction() {
+    this(AgentRuntime.getRedactor());
+  }
+
+  RedisRedaction(Redactor redactor) {
+    this.redactor = redactor;
+  }
 
   RedisRequest redactRequest(RedisRequest request) {
     if (!request.transaction()) {

@@ -34,13 +34,13 @@ final class ScriptCache {
     }
   }
 
-  static List<Bytes> findScripts(RedisRequest request) {
+  static List<Bytes> findScripts(RedisRequest request, RedisRedaction redaction) {
     List<Bytes> scripts = new ArrayList<>();
     for (RedisCommand command : request.commands()) {
       String digest = RedisScripts.findDigest(command);
       Bytes body = digest == null ? null : BODIES_BY_DIGEST.get(digest);
       if (body != null) {
-        scripts.add(new RedisRedaction().redactBytes(null, body));
+        scripts.add(redaction.redactBytes(null, body));
       }
     }
     return scripts;

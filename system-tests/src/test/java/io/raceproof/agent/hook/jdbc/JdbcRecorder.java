@@ -7,7 +7,7 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
-import io.raceproof.emitter.EventHold;
+import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -86,7 +86,8 @@ public final class JdbcRecorder implements Backend {
   }
 
   @Override
-  public void emit(Event event, EventHold hold) {
+  public void emit(DeferredEvent deferred) {
+    Event event = deferred.createEvent();
     if (event.kind() == EventKind.COMMAND) {
       commands.add(event);
     }

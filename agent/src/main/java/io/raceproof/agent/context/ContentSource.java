@@ -1,0 +1,15 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.agent.redact.Redactor;
+
+/**
+ * What a hook captured of a completed operation, before redaction, classification and encoding. It
+ * must reference nothing that the application can still modify.
+ */
+public interface ContentSource {
+  /** Runs once, normally on the emitter's thread. {@code redactor} is the entry's. */
+  EventContent createContent(Redactor redactor);
+
+  /** Estimates the memory that the source retains. */
+  long estimateBytes();
+}

@@ -1,0 +1,63 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event whose content is built later, normally on the emitter's thread. There one loop builds
+ * many events with warm caches, which costs a fraction of building each on a service's thread.
+ * Emitting it hands it over to the buffer.
+ */
+public abstract class DeferredEvent {
+  private static final int EVENT_OVERHEAD_BYTES = 320;
+  private static final int ACCESS_OVERHEAD_BYTES = 160;
+
+  final long startMicros;
+  final long endMicros;
+  final long sizeBytes;
+  final EventHold hold;
+  @Nullable DeferredEvent next;
+  @Nullable Event event;
+
+  /** {@code contentBytes} estimates the memory that the content retains. */
+  protected DeferredEvent(long startMicros, long endMicros, long contentBytes, EventHold hold) {
+    this.startMicros = startMicros;
+    this.endMicros = endMicros;
+    this.hold = hold;
+    sizeBytes = EVENT_OVERHEAD_BYTES + contentBytes;
+  }
+
+  static DeferredEvent of(Event complete) {
+    return new DeferredEvent(
+        complete.position().startMicros(),
+        complete.position().endMicros(),
+        measureContent(complete.operation(), complete.accesses()),
+        EventHold.NONE) {
+      @Override
+      public Event createEvent() {
+        return complete;
+      }
+    };
+  }
+
+  /** Runs once, on any thread. */
+  public abstract Event createEvent();
+
+  /** Returns the bytes that an event with this content retains, beyond those of any event. */
+  public static long measureContent(Operation operation, List<Access> accesses) {
+    long size =
+        (long) operation.request().length()
+            + operation.response().length()
+            + operation.seedHints().length();
+    for (Access access : accesses) {
+      size +=
+          (long) ACCESS_OVERHEAD_BYTES
+              + access.resource().key().length()
+              + access.resource().field().length();
+    }
+    return size;
+  }
+}

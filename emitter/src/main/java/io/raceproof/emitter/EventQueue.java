@@ -1,0 +1,102 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that await encoding, in their order of emission and within a bound on their bytes. Any
+ * thread may call {@link #offerEvent} and {@link #isBacklogged}; the other methods are confined to
+ * the emitter's thread.
+ */
+final class EventQueue {
+  private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final Queue<DeferredEvent> builtEvents = new ArrayDeque<>();
+  private final long capacityBytes;
+  private long heldBytes;
+
+  EventQueue(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns false if the queue is full. */
+  boolean offerEvent(DeferredEvent event) {
+    if (totalBytes.addAndGet(event.sizeBytes) > capacityBytes) {
+      totalBytes.addAndGet(-event.sizeBytes);
+      return false;
+    }
+    do {
+      event.next = newest.get();
+    } while (!newest.compareAndSet(event.next, event));
+    return true;
+  }
+
+  boolean isBacklogged() {
+    return totalBytes.get() > capacityBytes / 2;
+  }
+
+  /** Excludes the events that were held at the latest drain. */
+  long getQueuedBytes() {
+    return totalBytes.get() - heldBytes;
+  }
+
+  /**
+   * Removes the queued events, except those that are held and ended at or after {@code
+   * minHeldEndMicros}. All are built before any is removed, since building one can release others.
+   *
+   * @param builder sets {@link DeferredEvent#event}, or returns false to discard the event
+   */
+  void drainEvents(
+      long minHeldEndMicros, Predicate<DeferredEvent> builder, Consumer<Event> consumer) {
+    for (DeferredEvent next = takeInOrder(); next != null; ) {
+      DeferredEvent current = next;
+      next = current.next;
+      current.next = null;
+      if (builder.test(current)) {
+        builtEvents.add(current);
+      } else {
+        totalBytes.addAndGet(-current.sizeBytes);
+      }
+    }
+    heldBytes = 0;
+    for (int count = builtEvents.size(); count > 0; count--) {
+      DeferredEvent built = builtEvents.remove();
+      if (built.endMicros < minHeldEndMicros || built.hold.isReleased()) {
+        totalBytes.addAndGet(-built.sizeBytes);
+        consumer.accept(built.hold.reviseEvent(Objects.requireNonNull(built.event)));
+      } else {
+        builtEvents.add(built);
+        heldBytes += built.sizeBytes;
+      }
+    }
+  }
+
+  /** Lowers the start of each key in {@code startByKey} to that of its earliest held access. */
+  void addHeldAccesses(Map<Long, Long> startByKey) {
+    for (DeferredEvent held : builtEvents) {
+      for (Access access : Objects.requireNonNull(held.event).accesses()) {
+        startByKey.merge(access.resource().hashKey(), held.startMicros, Math::min);
+      }
+    }
+  }
+
+  private @Nullable DeferredEvent takeInOrder() {
+    DeferredEvent oldest = null;
+    for (DeferredEvent current = newest.getAndSet(null); current != null; ) {
+      DeferredEvent earlier = current.next;
+      current.next = oldest;
+      oldest = current;
+      current = earlier;
+    }
+    return oldest;
+  }
+}
