@@ -155,7 +155,7 @@ final class FieldValues {
     return ((previous & 31) << 5) | (last & 31);
   }
 
-  private static String normalizeName(String name) {
+  static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace("_", "").replace("-", "");
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonWebTokens {
   /** The Base64 encoding of an opening brace, a quote and the high bits of a letter. */
-  private static final String JSON_PREFIX = "eyJ";
+  static final String JSON_PREFIX = "eyJ";
 
   /** The length of an encoded HS256 signature, the shortest of RFC 7518. */
   private static final int MIN_SIGNATURE_LENGTH = 43;

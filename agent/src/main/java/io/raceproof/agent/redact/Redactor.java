@@ -28,6 +28,8 @@ public final class Redactor {
   /** Fields that are redacted only if their value is opaque, and then throughout the entry. */
   private final FieldValues tokenFields;
 
+  private final SecretScanner loginScanner;
+  private final SecretScanner scanner;
   private final FetchedCredentials fetched;
   private final EntryCredentials credentials;
 
@@ -46,6 +48,8 @@ public final class Redactor {
             "cvv",
             "cvc"));
     fields = new FieldValues(names);
+    scanner = new SecretScanner(TokenFields.joinNames(names, TokenFields.NAMES));
+    loginScanner = new SecretScanner(TokenFields.joinNames(names, TokenFields.LOGIN_NAMES));
     names.addAll(List.of("token", "secret", "credentials"));
     claims = new FieldValues(names);
     tokenFields = new FieldValues(TokenFields.NAMES);
@@ -59,6 +63,8 @@ public final class Redactor {
     fields = base.fields;
     claims = base.claims;
     fetched = base.fetched;
+    loginScanner = base.loginScanner;
+    scanner = login ? loginScanner : base.scanner;
     loginTokenFields = base.loginTokenFields;
     tokenFields = login ? loginTokenFields : base.tokenFields;
     credentials = new EntryCredentials(path);
@@ -69,10 +75,10 @@ public final class Redactor {
    * or that was in {@code redactedMessage}, wherever that occurs.
    */
   public Redactor createForEntry(Bytes redactedMessage) {
-    Redactor scanner = new Redactor(this, "", false);
-    scanner.redactValue(redactedMessage.unwrap());
+    Redactor tokenFinder = new Redactor(this, "", false);
+    tokenFinder.redactValue(redactedMessage.unwrap());
     Redactor redactor = new Redactor(this, "", false);
-    for (EntryCredentials.Credential token : scanner.credentials.getCredentials()) {
+    for (EntryCredentials.Credential token : tokenFinder.credentials.getCredentials()) {
       EntryCredentials.Credential credential = fetched.findCredential(token.secret());
       if (credential != null) {
         redactor.credentials.addWithDecodedForms(credential);
@@ -115,14 +121,23 @@ public final class Redactor {
       tokenizer.replaceText(key, sessionIdIndex, key.length);
       return key;
     }
-    byte[] withoutJwts = redactJwts(value, tokenizer);
+    long matches = scanner.scanText(value);
     return credentials.replaceOccurrences(
         value,
-        credentials.addDifferences(
-            withoutJwts,
-            tokenFields.redact(withoutJwts, tokenizer),
-            EntryCredentials.Source.FIELD,
-            redactFieldsAndCards(withoutJwts, fields, tokenizer)));
+        (matches & SecretScanner.ANY_MASK) == 0 ? value : redactMatches(value, matches, tokenizer));
+  }
+
+  private byte[] redactMatches(byte[] value, long matches, Tokenizer tokenizer) {
+    byte[] withoutJwts =
+        (matches & SecretScanner.JWT_MASK) == 0 ? value : redactJwts(value, tokenizer);
+    if ((matches & SecretScanner.FIELD_MASK) == 0) {
+      return CardNumbers.redact(withoutJwts, tokenizer);
+    }
+    return credentials.addDifferences(
+        withoutJwts,
+        tokenFields.redact(withoutJwts, tokenizer),
+        EntryCredentials.Source.FIELD,
+        redactFieldsAndCards(withoutJwts, fields, tokenizer));
   }
 
   /** Recognizes the token of a login whose {@code responseBody} consists of nothing else. */

@@ -28,7 +28,7 @@ final class TokenFields {
           "api_key");
 
   /** Outside a login, a session is as likely to be a business object whose id others record. */
-  static final List<String> LOGIN_NAMES = addNames(NAMES, "session", "session_id", "sid");
+  static final List<String> LOGIN_NAMES = joinNames(NAMES, List.of("session", "session_id", "sid"));
 
   private static final String[] LOGIN_WORDS = {
     "login", "logon", "signin", "sign-in", "sign_in", "signup", "authenticate", "auth/"
@@ -51,9 +51,9 @@ final class TokenFields {
     return BARE_TOKEN.matcher(new String(body, StandardCharsets.ISO_8859_1)).matches();
   }
 
-  private static List<String> addNames(List<String> names, String... addedNames) {
+  static List<String> joinNames(List<String> names, List<String> addedNames) {
     List<String> extended = new ArrayList<>(names);
-    extended.addAll(List.of(addedNames));
+    extended.addAll(addedNames);
     return extended;
   }
 }

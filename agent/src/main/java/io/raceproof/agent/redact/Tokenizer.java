@@ -3,8 +3,10 @@ package io.raceproof.agent.redact;
 import java.io.ByteArrayOutputStream;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives tokens from secrets with a keyed hash. Equal secrets get equal tokens in every process
@@ -14,6 +16,9 @@ final class Tokenizer {
   private static final String ALGORITHM = "HmacSHA256";
 
   private final byte[] key;
+
+  /** One suffices, since the emitter's thread derives nearly all tokens. */
+  private final AtomicReference<@Nullable Mac> idleMac = new AtomicReference<>();
 
   Tokenizer(byte[] key) {
     this.key = key.clone();
@@ -61,12 +66,16 @@ final class Tokenizer {
    */
   byte[] deriveBytes(byte[] secret, int count) {
     try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(key, ALGORITHM));
+      Mac mac = idleMac.getAndSet(null);
+      if (mac == null) {
+        mac = Mac.getInstance(ALGORITHM);
+        mac.init(new SecretKeySpec(key, ALGORITHM));
+      }
       ByteArrayOutputStream stream = new ByteArrayOutputStream();
       for (byte[] block = secret; stream.size() < count; stream.writeBytes(block)) {
         block = mac.doFinal(block);
       }
+      idleMac.set(mac);
       return stream.toByteArray();
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException(ALGORITHM + " is unavailable", failure);
