@@ -51,6 +51,17 @@ public final class Tracer {
     return top.getTask();
   }
 
+  /** Whether work that the calling thread submits now may be the application's. */
+  public static boolean mayFork() {
+    Activation top = ThreadContext.getCurrent().top;
+    return !top.forksSuppressed && top.getTask() != null;
+  }
+
+  /** Brackets a library call that submits much work, all of it the library's own. */
+  public static void setForksSuppressed(boolean suppressed) {
+    ThreadContext.getCurrent().top.forksSuppressed = suppressed;
+  }
+
   /** Forks the current task. Returns null outside any trace. */
   public static @Nullable Task forkCurrentTask() {
     Activation top = ThreadContext.getCurrent().top;

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the headers of one message. Not thread-safe. */
 public final class HeaderCapture {
   private static final int BYTES_PER_HEADER = 96;
+  private static final int TYPICAL_HEADER_COUNT = 8;
+  private static final String[] NO_FIELDS = {};
 
   /** Names alternate with their values. */
-  private String[] fields = new String[16];
+  private String[] fields = NO_FIELDS;
+
+  private @Nullable Map<String, List<String>> wrapped;
 
   private int fieldCount;
   private int sizeBytes;
@@ -39,7 +43,7 @@ public final class HeaderCapture {
       bodiesAtCaller = true;
     } else {
       if (fieldCount == fields.length) {
-        fields = Arrays.copyOf(fields, 2 * fieldCount);
+        fields = Arrays.copyOf(fields, 2 * Math.max(TYPICAL_HEADER_COUNT, fieldCount));
       }
       fields[fieldCount++] = name;
       fields[fieldCount++] = value;
@@ -58,6 +62,19 @@ public final class HeaderCapture {
       }
     }
     return true;
+  }
+
+  /** Avoids a copy. The keys of {@code headers} must ignore case, and it must not change later. */
+  public static HeaderCapture wrap(Map<String, List<String>> headers) {
+    HeaderCapture capture = new HeaderCapture();
+    capture.wrapped = headers;
+    capture.sizeBytes = TYPICAL_HEADER_COUNT * BYTES_PER_HEADER;
+    return capture;
+  }
+
+  private static @Nullable String findValue(Map<String, List<String>> headers, String name) {
+    List<String> values = headers.get(name);
+    return values == null || values.isEmpty() ? null : values.get(0);
   }
 
   public static HeaderCapture of(Map<String, List<String>> headers) {
@@ -79,6 +96,9 @@ public final class HeaderCapture {
    * @param source if not null, {@code redactor} then replaces their credentials everywhere
    */
   List<HttpHeader> redactHeaders(Redactor redactor, EntryCredentials.@Nullable Source source) {
+    if (wrapped != null) {
+      return of(wrapped).redactHeaders(redactor, source);
+    }
     List<HttpHeader> recorded = new ArrayList<>(fieldCount / 2);
     for (int index = 0; index < fieldCount; index += 2) {
       String name = fields[index].toLowerCase(Locale.ROOT);
@@ -115,25 +135,27 @@ public final class HeaderCapture {
   }
 
   @Nullable String getContext() {
-    return context;
+    return wrapped == null ? context : findValue(wrapped, CausalContext.HEADER_NAME);
   }
 
   /** Returns -1 if no length is declared. */
   long getContentLength() {
-    return contentLength;
+    return wrapped == null ? contentLength : parseLength(findValue(wrapped, "content-length"));
   }
 
   boolean isChunked() {
-    return chunked;
+    return wrapped == null ? chunked : wrapped.containsKey("transfer-encoding");
   }
 
   boolean areBodiesAtCaller() {
-    return bodiesAtCaller;
+    return wrapped == null
+        ? bodiesAtCaller
+        : wrapped.containsKey(ServerExchange.BODIES_HEADER_NAME);
   }
 
-  private static long parseLength(String value) {
+  private static long parseLength(@Nullable String value) {
     try {
-      return Long.parseLong(value.strip());
+      return value == null ? -1 : Long.parseLong(value.strip());
     } catch (NumberFormatException malformed) {
       return -1;
     }

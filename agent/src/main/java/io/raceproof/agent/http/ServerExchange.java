@@ -27,6 +27,7 @@ public final class ServerExchange implements ContentSource {
 
   private final RequestHead head;
   private final Entry entry;
+  private final boolean callerInstrumented;
   private final BodyCapture requestBody = new BodyCapture();
   private final BodyCapture responseBody = new BodyCapture();
   private @Nullable HeaderCapture responseHeaders;
@@ -48,7 +49,9 @@ public final class ServerExchange implements ContentSource {
   public ServerExchange(RequestHead head) {
     this.head = head;
     HeaderCapture headers = head.headers();
-    entry = Entry.startRequest(headers.getContext(), head.inferEndpoint(), this::createRedactor);
+    String context = headers.getContext();
+    callerInstrumented = context != null;
+    entry = Entry.startRequest(context, head.inferEndpoint(), this::createRedactor);
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
   }
 
@@ -101,7 +104,7 @@ public final class ServerExchange implements ContentSource {
     responseHeaders = headers;
 
     CausalContext context = entry.respond();
-    if (head.headers().getContext() != null) {
+    if (callerInstrumented) {
       setHeader.accept(CausalContext.HEADER_NAME, context.formatHeader());
       if (!requestBody.isComplete()) {
         setHeader.accept(BODIES_HEADER_NAME, "caller");

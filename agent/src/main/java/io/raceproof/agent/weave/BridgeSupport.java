@@ -6,14 +6,21 @@ import java.util.Objects;
 public final class BridgeSupport {
   private static InstalledHook[] hooks = {};
 
+  /** While it is false, advice calls read no per-hook state. */
+  private static volatile boolean anyHookDisabled;
+
   private BridgeSupport() {}
+
+  static void markHookDisabled() {
+    anyHookDisabled = true;
+  }
 
   static void setHooks(InstalledHook[] installedHooks) {
     hooks = installedHooks;
   }
 
   public static boolean isEnabled(int hookId) {
-    return hooks[hookId].isEnabled();
+    return !anyHookDisabled || hooks[hookId].isEnabled();
   }
 
   public static void injectHelpers(Class<?> bridge, int hookId) {

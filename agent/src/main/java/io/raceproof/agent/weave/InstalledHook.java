@@ -100,6 +100,7 @@ final class InstalledHook {
 
   private void disable(String reason) {
     enabled = false;
+    BridgeSupport.markHookDisabled();
     AgentLog.logWarning("hook " + hook.library() + " is off: unsupported version: " + reason);
     unwatched.reportHookFailure(hook.library(), "unsupported version: " + reason);
   }

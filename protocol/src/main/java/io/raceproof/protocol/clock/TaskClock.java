@@ -1,9 +1,8 @@
 package io.raceproof.protocol.clock;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskClock {
 
-  private final NavigableSet<StepPath> unjoined;
+  /** In path order. */
+  private final List<StepPath> unjoined = new ArrayList<>(0);
 
   /** The list that labels share until {@code unjoined} changes. */
   private @Nullable List<StepPath> unjoinedSnapshot;
@@ -26,7 +26,7 @@ public final class TaskClock {
 
   private TaskClock(Label fork) {
     branch = fork.path();
-    unjoined = fork.unjoined().isEmpty() ? new TreeSet<>() : new TreeSet<>(fork.unjoined());
+    addUnjoined(fork.unjoined());
     inexact = fork.inexact();
     truncated = fork.isTruncated();
   }
@@ -73,7 +73,7 @@ public final class TaskClock {
   /** Takes a step that starts a concurrent branch, such as a call or a submitted task. */
   public synchronized Label forkBranch() {
     Label fork = nextLabel();
-    unjoined.add(fork.path());
+    addUnjoined(fork.path());
     unjoinedSnapshot = null;
     return fork;
   }
@@ -85,7 +85,7 @@ public final class TaskClock {
   public synchronized Label releaseLabel() {
     StepPath continuation = forkBranch().path();
     Label released = peekLabel();
-    unjoined.remove(continuation);
+    unjoined.remove(Collections.binarySearch(unjoined, continuation));
     unjoinedSnapshot = null;
     branch = continuation;
     nextStep = 1;
@@ -112,28 +112,44 @@ public final class TaskClock {
    *     event
    */
   public synchronized boolean joinBranch(StepPath joinedBranch, Label last) {
-    if (last.precedes(peekLabel())) {
+    int joinedIndex = Collections.binarySearch(unjoined, joinedBranch);
+    // A step inside an unjoined branch cannot precede this task's next step.
+    if (!(joinedIndex >= 0 && last.path().isInside(joinedBranch)) && last.precedes(peekLabel())) {
       return true;
     }
-    List<StepPath> innerBranches = new ArrayList<>(last.unjoined());
-    innerBranches.removeIf(open -> !open.isInside(joinedBranch));
+    List<StepPath> innerBranches =
+        last.unjoined().isEmpty()
+            ? List.of()
+            : last.unjoined().stream().filter(open -> open.isInside(joinedBranch)).toList();
     boolean overflowing =
         innerBranches.size() > 1
             && unjoined.size() + innerBranches.size() > Label.MAX_UNJOINED_COUNT;
-    if (truncated || last.isTruncated() || overflowing || !unjoined.remove(joinedBranch)) {
+    if (truncated || last.isTruncated() || overflowing || joinedIndex < 0) {
       inexact = true;
       return false;
     }
+    unjoined.remove(joinedIndex);
     unjoinedSnapshot = null;
     // The joined task may itself have joined an earlier sibling.
     boolean exact = !last.inexact();
-    for (StepPath open = unjoined.lower(joinedBranch);
-        exact && open != null;
-        open = unjoined.lower(open)) {
-      exact = last.findUnjoinedBranch(open.appendStep(0)).isPresent();
+    for (int index = joinedIndex - 1; exact && index >= 0; index--) {
+      exact = last.findUnjoinedBranch(unjoined.get(index).appendStep(0)).isPresent();
     }
-    unjoined.addAll(innerBranches);
+    addUnjoined(innerBranches);
     inexact |= !exact;
     return exact;
+  }
+
+  private void addUnjoined(List<StepPath> branches) {
+    for (int index = 0; index < branches.size(); index++) {
+      addUnjoined(branches.get(index));
+    }
+  }
+
+  private void addUnjoined(StepPath added) {
+    int index = Collections.binarySearch(unjoined, added);
+    if (index < 0) {
+      unjoined.add(-index - 1, added);
+    }
   }
 }

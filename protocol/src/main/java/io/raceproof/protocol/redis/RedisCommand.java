@@ -6,7 +6,6 @@ import io.raceproof.protocol.codec.FormatException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,8 +36,7 @@ public record RedisCommand(String name, List<Bytes> arguments) {
     if (words.isEmpty()) {
       throw new FormatException("Redis command has no name");
     }
-    return new RedisCommand(
-        words.get(0).toUtf8().toUpperCase(Locale.ROOT), words.subList(1, words.size()));
+    return new RedisCommand(CommandNames.decodeName(words.get(0)), words.subList(1, words.size()));
   }
 
   public Bytes toBytes() {

@@ -34,12 +34,14 @@ public class Forked {
 
   /** Forks the current task for {@code function}, unless that is a library's internal work. */
   static @Nullable Task forkFor(@Nullable Object function) {
-    return function != null && findPropagated(function) != null ? Tracer.forkCurrentTask() : null;
+    return Tracer.mayFork() && function != null && findPropagated(function) != null
+        ? Tracer.forkCurrentTask()
+        : null;
   }
 
   /** Returns the submitted object inside {@code function}, or null if it is a library's work. */
   static @Nullable Object findPropagated(Object function) {
-    // The JDK's HTTP client declares dozens of stages per call, each with a class of its own.
+    // A shortcut for the tasks of the JDK's HTTP client and server.
     if (function.getClass().getClassLoader() == PLATFORM_LOADER) {
       return null;
     }

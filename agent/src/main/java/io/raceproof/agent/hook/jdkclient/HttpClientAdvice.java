@@ -7,6 +7,7 @@ import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.net.http.HttpRequest;
@@ -29,9 +30,9 @@ final class HttpClientAdvice {
       type = FACADE,
       method = {"send", "sendAsync"},
       replaceArgument = 0)
-  static HttpRequest startCall(@Argument(0) HttpRequest request) {
+  static HttpRequest startCall(@Argument(0) HttpRequest request, @MethodName String method) {
     Call call = Call.begin();
-    return call == null ? request : new TracedRequest(request, call);
+    return call == null ? request : new TracedRequest(request, call, method.equals("send"));
   }
 
   @Before(type = CLIENT, method = SEND, replaceArgument = 1)
@@ -40,6 +41,12 @@ final class HttpClientAdvice {
     return request instanceof TracedRequest traced
         ? new CapturingHandler<>(handler, traced.getExchange())
         : handler;
+  }
+
+  /** The client declares dozens of stages for each call, and classifying each misses the cache. */
+  @Before(type = CLIENT, method = SEND)
+  static void suppressForks() {
+    Tracer.setForksSuppressed(true);
   }
 
   /** The facade returns the application's future, even if another agent replaced the client's. */
@@ -67,7 +74,8 @@ final class HttpClientAdvice {
       @Argument(0) HttpRequest request,
       @Return @Nullable CompletableFuture<?> response,
       @Thrown @Nullable Throwable thrown) {
-    if (!(request instanceof TracedRequest traced)) {
+    Tracer.setForksSuppressed(false);
+    if (!(request instanceof TracedRequest traced) || traced.isBlocking()) {
       return;
     }
     ClientExchange exchange = traced.getExchange();

@@ -21,17 +21,24 @@ final class TracedRequest extends HttpRequest {
   private final HttpRequest original;
   private final ClientExchange exchange;
   private final String context;
+  private final boolean blocking;
 
-  TracedRequest(HttpRequest original, Call call) {
+  TracedRequest(HttpRequest original, Call call, boolean blocking) {
+    this.blocking = blocking;
     this.original = original;
     Map<String, List<String>> fields = original.headers().map();
     exchange =
         new ClientExchange(
-            call, RequestHead.forCall(original.method(), original.uri(), HeaderCapture.of(fields)));
+            call,
+            RequestHead.forCall(original.method(), original.uri(), HeaderCapture.wrap(fields)));
     exchange
         .getRequestBody()
         .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));
     context = call.formatContextHeader();
+  }
+
+  boolean isBlocking() {
+    return blocking;
   }
 
   ClientExchange getExchange() {

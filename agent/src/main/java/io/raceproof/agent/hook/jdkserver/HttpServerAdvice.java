@@ -29,8 +29,12 @@ final class HttpServerAdvice {
   private static final String CHAIN = "com.sun.net.httpserver.Filter$Chain";
   private static final String EXCHANGE = "sun.net.httpserver.ExchangeImpl";
 
-  /** By response headers, the one object that an exchange shares with its implementation. */
-  private static final WeakIdentityMap<Headers, ServerExchange> EXCHANGES = new WeakIdentityMap<>();
+  /**
+   * An exchange is found through its response stream. If a filter has replaced that, it is here
+   * under its response headers, which it shares with its implementation.
+   */
+  private static final WeakIdentityMap<Headers, ServerExchange> FILTERED_EXCHANGES =
+      new WeakIdentityMap<>();
 
   record Handling(ServerExchange exchange, Activation activation, ResponseStream response) {}
 
@@ -40,7 +44,7 @@ final class HttpServerAdvice {
   static @Nullable Handling startExchange(@Argument(0) HttpExchange http) {
     // The chain calls itself once for each filter, possibly on another thread.
     if (Tracer.isInsideEntry()
-        || EXCHANGES.get(http.getResponseHeaders()) != null
+        || findExchange(http.getResponseBody(), http.getResponseHeaders()) != null
         || !AgentRuntime.getBackend().isEnabled()) {
       return null;
     }
@@ -51,8 +55,8 @@ final class HttpServerAdvice {
                 ":" + http.getLocalAddress().getPort(),
                 http.getRequestMethod(),
                 RequestHead.formatUri(uri.getRawPath(), uri.getRawQuery()),
-                HeaderCapture.of(http.getRequestHeaders())));
-    EXCHANGES.put(http.getResponseHeaders(), exchange);
+                HeaderCapture.wrap(http.getRequestHeaders())));
+
     InputStream request = http.getRequestBody();
     ResponseStream response = new ResponseStream(http.getResponseBody(), exchange, request);
     http.setStreams(
@@ -74,38 +78,63 @@ final class HttpServerAdvice {
     handling.exchange.getTask().end();
     if (failure != null || handling.response.closed) {
       handling.exchange.finish();
-      EXCHANGES.remove(http.getResponseHeaders());
+      FILTERED_EXCHANGES.remove(http.getResponseHeaders());
+    }
+  }
+
+  @Before(type = EXCHANGE, method = "setStreams")
+  static void registerFiltered(
+      @Field("uos") @Nullable OutputStream output, @Field("rspHdrs") Headers headers) {
+    if (output instanceof ResponseStream response) {
+      FILTERED_EXCHANGES.put(headers, response.exchange);
     }
   }
 
   @Before(type = EXCHANGE, method = "sendResponseHeaders")
   static void respond(
-      @Field("rspHdrs") Headers headers, @Argument(0) int status, @Argument(1) long length) {
-    ServerExchange exchange = EXCHANGES.get(headers);
+      @Field("uos") @Nullable OutputStream output,
+      @Field("rspHdrs") Headers headers,
+      @Argument(0) int status,
+      @Argument(1) long length) {
+    ServerExchange exchange = findExchange(output, headers);
     if (exchange != null) {
       // A length of 0 selects chunked encoding, and -1 no body.
       exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
-      exchange.respond(status, HeaderCapture.of(headers), headers::set);
+      exchange.respond(
+          status, // A value of the weak map must not reference its key.
+          output instanceof ResponseStream
+              ? HeaderCapture.wrap(headers)
+              : HeaderCapture.of(headers),
+          headers::set);
     }
   }
 
   @Before(type = EXCHANGE, method = "close")
   static void captureUnreadBody(
+      @Field("uos") @Nullable OutputStream output,
       @Field("rspHdrs") Headers headers,
       @Field("uis_orig") InputStream request,
       @Field("sentHeaders") boolean responded) {
-    ServerExchange exchange = EXCHANGES.get(headers);
+    ServerExchange exchange = findExchange(output, headers);
     if (exchange != null && responded) {
       drainRequest(request, exchange);
     }
   }
 
   @After(type = EXCHANGE, method = "close")
-  static void finishExchange(@Field("rspHdrs") Headers headers) {
-    ServerExchange exchange = EXCHANGES.get(headers);
+  static void finishExchange(
+      @Field("uos") @Nullable OutputStream output, @Field("rspHdrs") Headers headers) {
+    ServerExchange exchange = findExchange(output, headers);
     if (exchange != null) {
       exchange.finish();
     }
+  }
+
+  private static @Nullable ServerExchange findExchange(
+      @Nullable OutputStream output, Headers responseHeaders) {
+    return output instanceof ResponseStream response
+        ? response.exchange
+        : FILTERED_EXCHANGES.get(responseHeaders);
   }
 
   private static void drainRequest(InputStream request, ServerExchange exchange) {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.redis.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Limits pre-image probes for each site. Budgets refill at each wall-clock second, so that busy
@@ -24,22 +25,36 @@ final class PreImageSampler {
 
   private static volatile Budget budget = new Budget(0, new ConcurrentHashMap<>());
 
+  /** A direct-mapped cache of the hashes of each site, command and second with no budget left. */
+  private static final AtomicLongArray EXHAUSTED_BUDGETS = new AtomicLongArray(256);
+
   private PreImageSampler() {}
 
   static boolean trySample(RedisEndpoint endpoint, Site site, RedisCommand command) {
+    long second = System.currentTimeMillis() / 1000;
+    long siteHash = site.id() + command.name().hashCode();
+    int cacheIndex = (int) siteHash & (EXHAUSTED_BUDGETS.length() - 1);
+    if (EXHAUSTED_BUDGETS.get(cacheIndex) == siteHash + second) {
+      return false;
+    }
     boolean opaque = PreImageProbe.isOpaqueRead(command);
     if (!ENABLED || !(opaque || PreImageProbe.isBlindWrite(command))) {
       return false;
     }
-    long second = System.currentTimeMillis() / 1000;
+
     Budget current = budget;
     if (current.second != second) {
       current = new Budget(second, new ConcurrentHashMap<>());
       budget = current;
     }
-    return RETRY_SECONDS.getOrDefault(endpoint.address(), 0L) <= second
-        && current.countsBySite.merge(site.id(), 1, Integer::sum)
-            <= (opaque ? OPAQUE_READS_PER_SECOND : BLIND_WRITES_PER_SECOND);
+    boolean sampled =
+        RETRY_SECONDS.getOrDefault(endpoint.address(), 0L) <= second
+            && current.countsBySite.merge(site.id(), 1, Integer::sum)
+                <= (opaque ? OPAQUE_READS_PER_SECOND : BLIND_WRITES_PER_SECOND);
+    if (!sampled) {
+      EXHAUSTED_BUDGETS.set(cacheIndex, siteHash + second);
+    }
+    return sampled;
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
