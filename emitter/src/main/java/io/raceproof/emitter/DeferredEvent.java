@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Emitting it hands it over to the buffer.
  */
 public abstract class DeferredEvent {
-  private static final int EVENT_OVERHEAD_BYTES = 320;
+  static final int OVERHEAD_BYTES = 320;
   private static final int ACCESS_OVERHEAD_BYTES = 160;
 
   final long startMicros;
@@ -27,7 +27,7 @@ public abstract class DeferredEvent {
     this.startMicros = startMicros;
     this.endMicros = endMicros;
     this.hold = hold;
-    sizeBytes = EVENT_OVERHEAD_BYTES + contentBytes;
+    sizeBytes = OVERHEAD_BYTES + contentBytes;
   }
 
   static DeferredEvent of(Event complete) {

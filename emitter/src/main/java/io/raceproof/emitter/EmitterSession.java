@@ -107,7 +107,7 @@ public final class EmitterSession {
 
       sendProbe();
     }
-    buffer.sweepCommands();
+    buffer.buildEvents();
     sealIfDue(now);
     sendBatches();
   }

@@ -158,16 +158,23 @@ public final class EventBuffer {
 
   /** Removes at least the events queued before this call. Only the emitter's thread calls it. */
   void drainEvents(Consumer<Event> consumer) {
-    queue.drainEvents(Long.MAX_VALUE, this::buildEvent, consumer);
+    buildEvents();
+    queue.drainEvents(Long.MAX_VALUE, consumer);
   }
 
   /** As {@link #drainEvents}, except for the events that an {@link EventHold} still holds. */
   void drainReleasedEvents(Consumer<Event> consumer) {
-    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, this::buildEvent, consumer);
+    buildEvents();
+    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer);
   }
 
-  /** Frees the commands that have ended. The emitter's thread calls it at every tick. */
-  void sweepCommands() {
+  /** Frees what the hooks captured, even while nothing can be sent. Runs at every tick. */
+  void buildEvents() {
+    sweepCommands();
+    queue.buildEvents(this::buildEvent);
+  }
+
+  private void sweepCommands() {
     olderCommands.removeIf(command -> command.keyHashes == null);
     for (PendingCommand next = newestCommand.getAndSet(null); next != null; ) {
       PendingCommand command = next;

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class EventQueue {
   private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
   private final AtomicLong totalBytes = new AtomicLong();
-  private final Queue<DeferredEvent> builtEvents = new ArrayDeque<>();
+  private final Queue<BuiltEvent> builtEvents = new ArrayDeque<>();
   private final long capacityBytes;
   private long heldBytes;
+
+  private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
 
   EventQueue(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -49,30 +51,31 @@ final class EventQueue {
     return totalBytes.get() - heldBytes;
   }
 
-  /**
-   * Removes the queued events, except those that are held and ended at or after {@code
-   * minHeldEndMicros}. All are built before any is removed, since building one can release others.
-   *
-   * @param builder sets {@link DeferredEvent#event}, or returns false to discard the event
-   */
-  void drainEvents(
-      long minHeldEndMicros, Predicate<DeferredEvent> builder, Consumer<Event> consumer) {
-    for (DeferredEvent next = takeInOrder(); next != null; ) {
-      DeferredEvent current = next;
-      next = current.next;
-      current.next = null;
-      if (builder.test(current)) {
-        builtEvents.add(current);
-      } else {
-        totalBytes.addAndGet(-current.sizeBytes);
+  /** {@code builder} sets {@link DeferredEvent#event}, or returns false to discard the event. */
+  void buildEvents(Predicate<DeferredEvent> builder) {
+    long addedBytes = 0;
+    for (DeferredEvent deferred = takeInOrder(); deferred != null; deferred = deferred.next) {
+      addedBytes -= deferred.sizeBytes;
+      if (builder.test(deferred)) {
+        Event event = Objects.requireNonNull(deferred.event);
+        long sizeBytes =
+            DeferredEvent.OVERHEAD_BYTES
+                + DeferredEvent.measureContent(event.operation(), event.accesses());
+        builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
+        addedBytes += sizeBytes;
       }
     }
+    totalBytes.addAndGet(addedBytes);
+  }
+
+  /** Removes the built events, except held ones that ended at or after {@code minHeldEndMicros}. */
+  void drainEvents(long minHeldEndMicros, Consumer<Event> consumer) {
     heldBytes = 0;
     for (int count = builtEvents.size(); count > 0; count--) {
-      DeferredEvent built = builtEvents.remove();
-      if (built.endMicros < minHeldEndMicros || built.hold.isReleased()) {
+      BuiltEvent built = builtEvents.remove();
+      if (built.hold.isReleased() || built.event.position().endMicros() < minHeldEndMicros) {
         totalBytes.addAndGet(-built.sizeBytes);
-        consumer.accept(built.hold.reviseEvent(Objects.requireNonNull(built.event)));
+        consumer.accept(built.hold.reviseEvent(built.event));
       } else {
         builtEvents.add(built);
         heldBytes += built.sizeBytes;
@@ -82,9 +85,10 @@ final class EventQueue {
 
   /** Lowers the start of each key in {@code startByKey} to that of its earliest held access. */
   void addHeldAccesses(Map<Long, Long> startByKey) {
-    for (DeferredEvent held : builtEvents) {
-      for (Access access : Objects.requireNonNull(held.event).accesses()) {
-        startByKey.merge(access.resource().hashKey(), held.startMicros, Math::min);
+    for (BuiltEvent held : builtEvents) {
+      for (Access access : held.event.accesses()) {
+        startByKey.merge(
+            access.resource().hashKey(), held.event.position().startMicros(), Math::min);
       }
     }
   }

@@ -14,6 +14,7 @@ import io.raceproof.protocol.event.TaskState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class EntryScope implements EventHold {
 
   private final @Nullable CausalContext caller;
   private final List<String> heldLocks = new ArrayList<>();
-  private final Supplier<Redactor> redactorFactory;
+  private @Nullable Supplier<Redactor> redactorFactory;
   private @Nullable Redactor redactor;
   private volatile Site site;
   private volatile int lockDigest;
@@ -61,7 +62,8 @@ final class EntryScope implements EventHold {
 
   synchronized Redactor getRedactor() {
     if (redactor == null) {
-      redactor = redactorFactory.get();
+      redactor = Objects.requireNonNull(redactorFactory).get();
+      redactorFactory = null; // It may reference the request's bodies.
     }
     return redactor;
   }
