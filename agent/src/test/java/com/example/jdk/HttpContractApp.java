@@ -3,6 +3,7 @@ package com.example.jdk;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -30,7 +31,12 @@ public final class HttpContractApp {
         .add(
             Filter.beforeHandler(
                 "header", exchange -> exchange.getResponseHeaders().set("X-Shop", "woodvale")));
-    server.createContext("/ignore-body", exchange -> respond(exchange, 200, "ignored"));
+    server.createContext(
+        "/ignore-body",
+        exchange -> {
+          exchange.setStreams(null, new BufferedOutputStream(exchange.getResponseBody()));
+          respond(exchange, 200, "ignored");
+        });
     server.createContext(
         "/after-response",
         exchange -> {

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.example.jdk.HttpContractApp;
+import com.example.redis.ExitingApp;
 import io.raceproof.agent.testing.HttpApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.agent.testing.RedisProcess;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.event.EventKind;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import redis.clients.jedis.Jedis;
 
 /** The agent never keeps a service from working. */
 class AgentLifecycleIT {
@@ -68,6 +72,21 @@ class AgentLifecycleIT {
 
       assertThat(app.getJvm().waitForExit())
           .anyMatch(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/mark"));
+    }
+  }
+
+  @Test
+  void noCommandExecutesUnreportedAfterTheLastSeal() throws Exception {
+    try (RedisProcess redis = new RedisProcess(directory);
+        Jedis client = new Jedis(URI.create(redis.getUri()), 60_000);
+        InstrumentedJvm jvm = InstrumentedJvm.start(ExitingApp.class, redis.getUri())) {
+      long recordedCount =
+          jvm.waitForExit().stream().filter(event -> event.kind() == EventKind.COMMAND).count();
+      long gapCount =
+          jvm.getBatchHeaders().stream().mapToLong(header -> header.gaps().size()).sum();
+
+      assertThat(Long.parseLong(client.get("count")))
+          .isBetween(recordedCount, recordedCount + gapCount);
     }
   }
 

@@ -71,9 +71,7 @@ public final class EventBuffer {
   }
 
   private boolean isSampledOut(long startMicros, long endMicros) {
-    return !sampling.keeps(startMicros)
-        && !sampling.keeps(endMicros)
-        && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
+    return !sampling.keeps(startMicros) && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
   }
 
   private void dropEvent(Gap.Cause cause, DeferredEvent dropped) {

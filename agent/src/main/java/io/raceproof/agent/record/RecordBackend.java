@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -25,6 +26,7 @@ public final class RecordBackend implements Backend {
   private final Emitter emitter;
   private final EventBuffer buffer;
   private volatile boolean enabled = true;
+  private volatile boolean exiting;
 
   private RecordBackend(Origin origin, Emitter emitter) {
     this.origin = origin;
@@ -73,11 +75,18 @@ public final class RecordBackend implements Backend {
 
   @Override
   public Runnable beginAccess(Supplier<long[]> keyHashes) {
-    return buffer.beginCommand(keyHashes)::end;
+    EventBuffer.PendingCommand command = buffer.beginCommand(keyHashes);
+    // In this order, a command that passes is pending or emitted at the last seal.
+    if (exiting) {
+      command.end();
+      awaitExit();
+    }
+    return command::end;
   }
 
   @Override
   public void shutDown() {
+    exiting = true;
     emitter.close();
   }
 
@@ -89,6 +98,14 @@ public final class RecordBackend implements Backend {
   @Override
   public void countUnwatched(String library, String description) {
     buffer.countUnwatched(library, description);
+  }
+
+  /**
+   * Only the wait for the last acknowledgement keeps the JVM alive now. Without the agent it would
+   * have halted, so a command that no batch can hold any more must not execute.
+   */
+  private static void awaitExit() {
+    new Semaphore(0).acquireUninterruptibly();
   }
 
   /** Reports each disabled interval as a gap in advance, so that no seal covers it. */

@@ -52,7 +52,8 @@ final class SecretScanner {
   /** Returns a word that intersects the mask of each kind of secret that {@code text} holds. */
   long scanText(byte[] text) {
     long[] accepting = acceptingBits;
-    long state = 0;
+    // The first position of a name may lie before the text, if the name is short.
+    long state = FIELD_MASK >>> SUFFIX_LENGTH;
     long matches = JavaSerialization.hasHeader(text) ? FIELD_MASK : 0;
     for (byte character : text) {
       state = ((state << 1) | FIRST_BITS) & accepting[character & 0xff];
