@@ -60,6 +60,10 @@ that had probed since accounted for half of the spread, and one that had not for
 Latency is measured between monotonic clocks, and offsets travel beside it, so a correction does not invalidate the minimum filter. An
 emitter now also counts its own recent corrections, and a peer's drag, as uncertainty.
 
+A restarted collector at first stopped waiting for its peers 2 s after it started. On a busy machine it had not joined the cluster by
+then, and gave its own wrong time to the emitters that connected, which stayed up to 20 s off for 45 s. It now answers no probe until a
+majority agrees with it, or 5 s after it has joined.
+
 With collectors at -40, 0 and +40 ms and services within ±40 ms, through a preloaded `clock_gettime`, seed 81 of the fleet gave 29 of 29
 bugs and no false report.
 

@@ -68,6 +68,8 @@ public final class Ingestor {
         link.sendFrame(
             new Frame.ClockReply(
                 probe.sentLocalMicros(), clock.getWallMicros(), clock.getSpreadMicros()));
+      } else if (!peers.isSelfMember()) {
+        closeLink(link);
       }
     } else if (frame instanceof Frame.Hello hello && emitterId == null) {
       handleHello(link, hello);

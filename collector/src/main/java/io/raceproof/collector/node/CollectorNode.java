@@ -169,7 +169,7 @@ public final class CollectorNode {
   }
 
   private void runTick() {
-    scheduler.correctOffset(peers.getMap().collectors().size());
+    scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     controller.sendHeartbeatIfDue();
     replicator.advanceCopies();
     shuffler.sendRounds();

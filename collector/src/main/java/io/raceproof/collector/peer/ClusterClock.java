@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  */
 public final class ClusterClock implements Scheduler {
   private static final long PEER_TIMEOUT_MICROS = 10_000_000;
-  private static final long SYNCHRONIZATION_TIMEOUT_MICROS = 2_000_000;
+  private static final long SYNCHRONIZATION_TIMEOUT_MICROS = 5_000_000;
   private static final long MAX_DRIFT_PARTS_PER_MILLION = 100;
 
   /**
@@ -37,15 +37,15 @@ public final class ClusterClock implements Scheduler {
 
   private final Scheduler system;
   private final Map<Long, Peer> peers = new HashMap<>();
-  private final long startedMicros;
+  private long joinedMicros;
   private long offsetMicros;
   private long leadMicros;
   private long spreadMicros;
-  private boolean measuredMajority;
+  private boolean agreed;
 
   public ClusterClock(Scheduler system) {
     this.system = system;
-    startedMicros = system.getMonotonicMicros();
+    joinedMicros = system.getMonotonicMicros();
     // A preemption between the two clock readings can only lower their difference.
     offsetMicros = LongStream.generate(this::measureSystemOffset).limit(5).max().orElseThrow();
   }
@@ -66,11 +66,11 @@ public final class ClusterClock implements Scheduler {
   }
 
   /**
-   * Whether this clock has followed a majority of the collectors, or has stopped waiting for one.
+   * Whether this clock has agreed with a majority of the collectors, or has timed out after joining
+   * them.
    */
   public boolean isSynchronized() {
-    return measuredMajority
-        || getMonotonicMicros() - startedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS;
+    return agreed;
   }
 
   /** Returns how far any collector's time can be ahead of any other's. */
@@ -100,8 +100,8 @@ public final class ClusterClock implements Scheduler {
   }
 
   /**
-   * Applies the readings so far. The cluster has {@code collectorCount} collectors, or 0 if
-   * unknown.
+   * Applies the readings so far. The cluster has {@code collectorCount} collectors, or 0 until this
+   * one is a member.
    */
   public void correctOffset(int collectorCount) {
     long now = getMonotonicMicros();
@@ -142,7 +142,18 @@ public final class ClusterClock implements Scheduler {
         measured.stream()
             .mapToLong(peer -> peer.reading.leadMicros())
             .reduce(leadMicros, Math::max);
-    measuredMajority |= collectorCount > 0 && measured.size() >= collectorCount / 2;
+    joinedMicros = collectorCount == 0 ? now : joinedMicros;
+    agreed |=
+        now - joinedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS
+            || (collectorCount > 0
+                && measured.stream().filter(this::agreesWith).count() >= collectorCount / 2);
+  }
+
+  private boolean agreesWith(Peer peer) {
+    long differenceMicros = offsetMicros - peer.reading.offsetMicros();
+    return Math.max(
+            peer.transitMicros + differenceMicros, peer.reading.transitMicros() - differenceMicros)
+        <= HybridClock.MAX_DRAG_MICROS;
   }
 
   /**

@@ -76,6 +76,18 @@ class ClusterClockTest {
   }
 
   @Test
+  void collectorOutsideTheClusterIsNeverSynchronized() {
+    addHosts(HOUR_MICROS);
+
+    nowMicros += 60_000_000;
+    hosts.get(0).clock.correctOffset(0);
+    addHosts(0);
+    runTicks(10, LATENCY_MICROS);
+
+    assertThat(hosts.get(0).clock.isSynchronized()).isFalse();
+  }
+
+  @Test
   void lossOfTheMedianCollectorMovesNothing() {
     addHosts(0, -40_000, 30_000, 40_000, -30_000);
     runTicks(10, 0);
