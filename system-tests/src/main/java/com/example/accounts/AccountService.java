@@ -9,7 +9,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.UnifiedJedis;
@@ -20,6 +22,9 @@ import redis.clients.jedis.UnifiedJedis;
  * each race its own code sites.
  */
 public final class AccountService {
+  /** If true, SIGTERM lets the requests in progress finish, as an application server does. */
+  public static final String GRACEFUL_SHUTDOWN_PROPERTY = "accounts.graceful-shutdown";
+
   /** Longer than a batch interval, so that one request's events span several batches. */
   private static final long PROCESSING_MILLIS = 400;
 
@@ -38,9 +43,13 @@ public final class AccountService {
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0])),
             0);
-    server.setExecutor(Executors.newCachedThreadPool());
+    ExecutorService executor = Executors.newCachedThreadPool();
+    server.setExecutor(executor);
     server.createContext("/", service::handleRequest);
     server.start();
+    if (Boolean.getBoolean(GRACEFUL_SHUTDOWN_PROPERTY)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> service.shutDownGracefully(executor)));
+    }
   }
 
   /** The name is no word of its own in the key, so Raceproof does not take it for an id. */
@@ -50,6 +59,16 @@ public final class AccountService {
 
   public static String parseName(String key) {
     return key.replaceAll("^account:|balance$", "");
+  }
+
+  private void shutDownGracefully(ExecutorService executor) {
+    executor.shutdown();
+    try {
+      executor.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    redis.incr("shutdown-count");
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package io.raceproof.faulttest.check;
 
+import io.raceproof.faulttest.cluster.ManagedProcess;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.protocol.finding.Finding;
@@ -75,6 +76,16 @@ public final class PromiseChecker {
                             + request.status()
                             + " at "
                             + index.describeTime(request.startMicros()))));
+    long timeoutMicros = ManagedProcess.TERMINATION_TIMEOUT.toSeconds() * Micros.SECOND;
+    history.lifetimes().stream()
+        .filter(lifetime -> lifetime.endMicros() - lifetime.signalMicros() >= timeoutMicros)
+        .forEach(
+            lifetime ->
+                violations.accept(
+                    Violation.Rule.SERVICES_SHUT_DOWN.createViolation(
+                        lifetime.instanceId()
+                            + " did not exit after SIGTERM at "
+                            + index.describeTime(lifetime.signalMicros()))));
     if (history.batches().isEmpty()) {
       violations.accept(
           Violation.Rule.BATCHES_ARE_ACKNOWLEDGED.createViolation("no emitter could send a batch"));

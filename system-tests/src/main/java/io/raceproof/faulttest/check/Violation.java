@@ -19,6 +19,7 @@ public record Violation(Rule rule, String message) {
     LEDGER_MATCHES_CLIENTS(true),
     LOSSES_ARE_DECLARED(true),
     REQUESTS_SUCCEED(false),
+    SERVICES_SHUT_DOWN(false),
     ONLY_DEATH_RETIRES_EMITTERS(false),
     SECRETS_ARE_REDACTED(false),
     WINDOW_TARGETS_HOLD(false),

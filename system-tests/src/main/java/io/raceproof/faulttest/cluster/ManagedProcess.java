@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class ManagedProcess {
   /** Kubernetes' default time between SIGTERM and SIGKILL. */
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final String id;
   private final Path logFile;

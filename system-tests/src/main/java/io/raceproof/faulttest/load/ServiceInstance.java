@@ -123,19 +123,20 @@ public final class ServiceInstance extends ManagedProcess {
         port,
         List.of(
             "-javaagent:" + agentJar,
+            "-D" + AccountService.GRACEFUL_SHUTDOWN_PROPERTY + "=" + (port != FIRST_PORT),
             "-Draceproof.service=" + SERVICE,
             "-Draceproof.instance=" + getId(),
             "-Draceproof.collectors=" + String.join(",", collectorAddresses)));
   }
 
-  static ProcessBuilder buildService(int port, List<String> agentOptions) {
+  static ProcessBuilder buildService(int port, List<String> jvmOptions) {
     return Commands.buildProcess(
         JdkTools.getPath("java"),
         "-Xmx128m",
         "-XX:-UsePerfData",
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=1",
-        agentOptions,
+        jvmOptions,
         "-cp",
         Pattern.compile(File.pathSeparator)
             .splitAsStream(System.getProperty("java.class.path"))
