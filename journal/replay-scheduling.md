@@ -72,6 +72,10 @@ second, and the log levelled off at 55 GB. No change was measured by itself. Tha
 stalled the leader, requests timed out and were repeated on new TLS connections, and threads waited up to 11 s for the state's
 monitor. It recovered after 25 s. Offers now wait in their own queue and are refused after a second, and collectors batch repeats for 500 ms.
 
+The quota for incomplete candidates was first a rate, 25 per second. A fault test then lost the finding of one conflict in 2,718 after a
+long rolling restart, probably because it was deferred for over 60 s. The rate now applies only to signatures that already have a
+finding, and an outage of the controller does not count toward the 60 s.
+
 ## Leases
 
 Replicating leases would cost a Raft write per renewal. They live in the leader's memory instead. A new leader learns of running

@@ -157,6 +157,8 @@ public final class CandidatePipeline {
         decisions -> applyDecisions(offers, decisions),
         failure -> {
           LOGGER.debug("Offering {} witnesses failed", offers.size(), failure);
+          long retryMicros = getNowMicros() + RETRY_MICROS;
+          queues.values().forEach(queue -> queue.addOutage(now, retryMicros));
           platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);
         });
   }

@@ -76,6 +76,13 @@ final class WitnessQueue {
     return monotonicMicros - firstOfferMicros <= MIN_OFFER_MICROS;
   }
 
+  /** Excludes an outage of the controller from the time for which it may defer the class. */
+  void addOutage(long startMicros, long endMicros) {
+    if (!isPinned() && isRecentlyOffered(startMicros)) {
+      firstOfferMicros += endMicros - startMicros;
+    }
+  }
+
   boolean isEmpty() {
     return witnesses.isEmpty() && retries.isEmpty();
   }

@@ -8,6 +8,25 @@ import org.junit.jupiter.api.Test;
 
 class RetentionTest {
   @Test
+  void deferredWitnessOutlastsAControllerOutage() {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    cluster.controller.setAccepting(false);
+    simulation.workload.startRace();
+    cluster.queue.runFor(10 * SECOND);
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    cluster.queue.runFor(120 * SECOND);
+
+    endOutage.run();
+    cluster.controller.setAccepting(true);
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.history.candidates)
+        .anyMatch(candidate -> candidate.missingEvidence().isEmpty());
+  }
+
+  @Test
   void backlogOfDeferredWitnessesDoesNotStopRetention() {
     Simulation simulation = new Simulation(1, Mutation.NONE);
     SimulatedCluster cluster = simulation.cluster;

@@ -44,9 +44,7 @@ final class OfferPolicy {
   OfferDecision decideOffer(
       ControllerState state, WitnessOffer offer, QueueCapacity capacity, Instant now) {
     Witness witness = offer.witness();
-    if (offer.complete()) {
-      untested.clearDeferred(witness);
-    }
+    untested.clearDeferred(witness);
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     if (history.isProven(witness, state.getReports())) {
       return deferOffer(COUNTED_MILLIS, now);
@@ -58,8 +56,13 @@ final class OfferPolicy {
     if (offer.complete()) {
       return decideReplay(state.getJobs(), history, offer, capacity, now);
     }
+    if (state.getSignatures().findHistory(history.getId()).isEmpty()) {
+      return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
+          ? ACCEPTED
+          : markDeferred(witness, deferOffer(DEFERRED_MILLIS, now), now);
+    }
     return history.shouldShowIncomplete(witness, now)
-            && reservations.tryReserve(offer, Quota.INCOMPLETE, now)
+            && reservations.tryReserve(offer, Quota.REPEATED_INCOMPLETE, now)
         ? ACCEPTED
         : deferOffer(DEFERRED_MILLIS, now);
   }
@@ -102,9 +105,11 @@ final class OfferPolicy {
         quota == Quota.RECENT_ANOMALY
             ? new OfferDecision(false, DEFERRED_MILLIS)
             : deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
-    if (first) {
-      untested.markDeferred(witness, now.plusMillis(decision.retryAfterMillis()));
-    }
+    return first ? markDeferred(witness, decision, now) : decision;
+  }
+
+  private OfferDecision markDeferred(Witness witness, OfferDecision decision, Instant now) {
+    untested.markDeferred(witness, now.plusMillis(decision.retryAfterMillis()));
     return decision;
   }
 

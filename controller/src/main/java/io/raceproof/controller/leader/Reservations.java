@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +33,13 @@ final class Reservations {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
     OTHER_REPLAY(64),
-    /** Counts finished assemblies too, because overload makes every class incomplete at once. */
-    INCOMPLETE(128);
+    /** Incomplete witnesses of signatures that have no finding. */
+    NEW_INCOMPLETE(64),
+    /**
+     * Counts finished assemblies too, because overload makes every signature incomplete again and
+     * again.
+     */
+    REPEATED_INCOMPLETE(128);
 
     private final int limit;
 
@@ -88,8 +94,9 @@ final class Reservations {
             reservation.witness().first().equals(witness.first())
                 && reservation.witness().second().equals(witness.second());
     reservations.values().removeIf(matches);
-    getCounted(Quota.RECENT_ANOMALY).removeIf(matches);
-    getCounted(Quota.OTHER_REPLAY).removeIf(matches);
+    for (Quota quota : EnumSet.complementOf(EnumSet.of(Quota.REPEATED_INCOMPLETE))) {
+      getCounted(quota).removeIf(matches);
+    }
   }
 
   void removeExpired(Instant now) {

@@ -10,6 +10,7 @@ import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.status.ReplayQueueStatus;
+import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,19 @@ class BacklogTest {
   @Test
   void assembliesAreBoundedForAnomaliesToo() throws IOException {
     assertThat(sink.offerWitnesses(offers)).filteredOn(OfferDecision::accepted).hasSize(128);
+  }
+
+  @Test
+  void everyIncompleteSignatureGetsItsFindingWithoutARateLimit() throws IOException {
+    MissingEvidence gap = new MissingEvidence(MissingEvidence.Cause.GAP, 1, 2, 3, "");
+    for (WitnessOffer offer : offers) {
+      assertThat(sink.offerWitnesses(List.of(new WitnessOffer(offer.witness(), false, 1))))
+          .allMatch(OfferDecision::accepted);
+      leader.submitCandidate(
+          Samples.createCandidate(offer.witness(), Samples.SERVICE, "build-1", gap));
+    }
+
+    assertThat(leader.state.getSignatures().listHistories()).hasSize(CLASS_COUNT);
   }
 
   @Test
