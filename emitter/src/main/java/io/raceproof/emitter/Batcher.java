@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Batcher {
   private static final int TARGET_UNCOMPRESSED_BYTES = 256 << 10;
+  private static final int MIN_BACKLOG_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
   private final BatchWriter writer = new BatchWriter();
@@ -67,11 +68,11 @@ final class Batcher {
   }
 
   /**
-   * Encodes the buffered events ahead of the next seal if they fill a batch. A busy service then
-   * loses a CPU for several short intervals instead of one long one.
+   * Encodes the buffered events ahead of the next seal if there are many. A busy service then loses
+   * a CPU for several short intervals instead of one long one.
    */
   void encodeBacklog(long emitterStartMicros) {
-    if (buffer.getQueuedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+    if (buffer.getQueuedBytes() >= MIN_BACKLOG_BYTES) {
       encodeEvents(emitterStartMicros, false);
     }
   }

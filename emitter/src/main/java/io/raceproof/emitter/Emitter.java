@@ -27,6 +27,7 @@ public final class Emitter implements AutoCloseable {
     transport = new SocketTransport(credentials, clock, actions::add);
     session = new EmitterSession(settings, credentials.token(), clock, transport);
     ledger = session.getLedger();
+    session.getBuffer().setBacklogListener(() -> actions.add(EmitterSession::processEvents));
   }
 
   /** Returns without waiting for a collector. Throws only if the credentials cannot be read. */
@@ -71,8 +72,8 @@ public final class Emitter implements AutoCloseable {
         if (action != null) {
           action.accept(session);
         } else {
-          nextTickMicros = clock.readLocalMicros() + EmitterSession.TICK_MICROS;
           session.runTick();
+          nextTickMicros = clock.readLocalMicros() + session.getTickDelayMicros();
         }
         ledger = session.getLedger();
       }

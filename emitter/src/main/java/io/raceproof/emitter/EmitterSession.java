@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * stated on a clock that was never compared with the cluster's.
  */
 public final class EmitterSession {
-  /** The longest interval between two calls of {@link #runTick}. */
+  /** The usual interval between two calls of {@link #runTick}. */
   public static final long TICK_MICROS = 50_000;
 
   private static final long BATCH_INTERVAL_MICROS = 250_000;
@@ -107,9 +107,21 @@ public final class EmitterSession {
 
       sendProbe();
     }
+    processEvents();
+  }
+
+  /** The part of a tick that a growing backlog needs early. */
+  void processEvents() {
     buffer.buildEvents();
-    sealIfDue(now);
+    sealIfDue(clock.readLocalMicros());
     sendBatches();
+  }
+
+  /** With {@link #processEvents} called for each backlog, a connected session needs fewer ticks. */
+  long getTickDelayMicros() {
+    return state == State.READY && probeIntervalMicros > BATCH_INTERVAL_MICROS && !closing
+        ? Math.max(TICK_MICROS, nextBatchMicros + TICK_MICROS / 2 - clock.readLocalMicros())
+        : TICK_MICROS;
   }
 
   /** {@code receivedLocalMicros} is the clock's local time at which the frame arrived. */

@@ -141,6 +141,11 @@ public final class EventBuffer {
         Long::sum);
   }
 
+  /** {@code listener} runs on a service's thread when enough events await encoding. */
+  void setBacklogListener(Runnable listener) {
+    queue.setBacklogListener(listener);
+  }
+
   void setSampling(Frame.Sampling sampling) {
     this.sampling = sampling;
   }

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  * the emitter's thread.
  */
 final class EventQueue {
+  /** The listener runs whenever the queue has grown by this many bytes. */
+  private static final long NOTIFICATION_BYTES = 256 << 10;
+
   private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
   private final AtomicLong totalBytes = new AtomicLong();
   private final Queue<BuiltEvent> builtEvents = new ArrayDeque<>();
   private final long capacityBytes;
+  private volatile Runnable backlogListener = () -> {};
   private long heldBytes;
 
   private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
@@ -32,14 +36,22 @@ final class EventQueue {
 
   /** Returns false if the queue is full. */
   boolean offerEvent(DeferredEvent event) {
-    if (totalBytes.addAndGet(event.sizeBytes) > capacityBytes) {
+    long total = totalBytes.addAndGet(event.sizeBytes);
+    if (total > capacityBytes) {
       totalBytes.addAndGet(-event.sizeBytes);
       return false;
     }
     do {
       event.next = newest.get();
     } while (!newest.compareAndSet(event.next, event));
+    if (total % NOTIFICATION_BYTES < event.sizeBytes) {
+      backlogListener.run();
+    }
     return true;
+  }
+
+  void setBacklogListener(Runnable listener) {
+    backlogListener = listener;
   }
 
   boolean isBacklogged() {

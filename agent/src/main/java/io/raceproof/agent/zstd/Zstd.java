@@ -22,15 +22,20 @@ public final class Zstd {
   private static final int FRAME_MAGIC = 0xFD2FB528;
   private static final byte SINGLE_SEGMENT_WITH_INT_SIZE = (byte) 0xA0;
   private static final int MAX_BLOCK_BYTES = 128 << 10;
-  private static final @Nullable Method COMPRESS = loadLibrary();
+  private static final int MIN_COMPRESSED_BYTES = 64;
 
   private Zstd() {}
 
+  /** Loaded on first use, which the empty batches of an idle service are not. */
+  private static final class Library {
+    static final @Nullable Method COMPRESS = loadLibrary();
+  }
+
   public static byte[] compress(byte[] content, int level) {
     try {
-      return COMPRESS == null
+      return content.length < MIN_COMPRESSED_BYTES || Library.COMPRESS == null
           ? createRawFrame(content)
-          : (byte[]) COMPRESS.invoke(null, content, level);
+          : (byte[]) Library.COMPRESS.invoke(null, content, level);
     } catch (ReflectiveOperationException failure) {
       return createRawFrame(content);
     }

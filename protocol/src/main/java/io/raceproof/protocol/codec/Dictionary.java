@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the first occurrence of a value in full, and later ones as its index. Not thread-safe.
@@ -16,15 +18,24 @@ public final class Dictionary<T> {
   private final Map<T, Integer> writtenIndexes = new HashMap<>();
   private final List<T> readValues = new ArrayList<>();
 
+  private @Nullable T latestValue;
+  private int latestIndex;
+
   public Dictionary(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
     this.encoder = encoder;
     this.decoder = decoder;
   }
 
   public void writeValue(ByteWriter writer, T value) {
+    if (Objects.equals(latestValue, value)) {
+      writer.writeVarLong(latestIndex);
+      return;
+    }
     int nextIndex = writtenIndexes.size();
     Integer index = writtenIndexes.putIfAbsent(value, nextIndex);
-    writer.writeVarLong(index == null ? nextIndex : index);
+    latestValue = value;
+    latestIndex = index == null ? nextIndex : index;
+    writer.writeVarLong(latestIndex);
     if (index == null) {
       encoder.accept(writer, value);
     }
