@@ -25,6 +25,8 @@
   </modules>
 
   <properties>
+    <!-- The agent's modules use "inline", because linking invokedynamic slows a service's start. -->
+    <string.concat>indyWithConstants</string.concat>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Reproducible jars keep a service's build digest stable across rebuilds. -->
@@ -214,6 +216,11 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+          <configuration>
+            <compilerArgs>
+              <arg>-XDstringConcat=${string.concat}</arg>
+            </compilerArgs>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -325,6 +332,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>-XDstringConcat=${string.concat}</arg>
                     <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.raceproof,com.woodvale,com.example</arg>
                   </compilerArgs>
                 </configuration>

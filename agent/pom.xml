@@ -11,6 +11,10 @@
   <artifactId>raceproof-agent</artifactId>
   <description>Record and replay hooks for unmodified services.</description>
 
+  <properties>
+    <string.concat>inline</string.concat>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.raceproof</groupId>

@@ -11,6 +11,10 @@
   <artifactId>raceproof-emitter</artifactId>
   <description>Buffering, batching, acknowledgements and failover.</description>
 
+  <properties>
+    <string.concat>inline</string.concat>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.raceproof</groupId>

@@ -11,6 +11,10 @@
   <artifactId>raceproof-protocol</artifactId>
   <description>Event model, clocks, messages between roles and stored formats.</description>
 
+  <properties>
+    <string.concat>inline</string.concat>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

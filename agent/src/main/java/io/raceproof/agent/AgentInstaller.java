@@ -36,11 +36,12 @@ public final class AgentInstaller {
     if (service == null) {
       throw new IllegalArgumentException("set -Draceproof.service or RACEPROOF_SERVICE");
     }
+    String instanceId = AgentSettings.getInstanceId();
     Origin origin =
         new Origin(
-            generateEmitterId(),
+            generateEmitterId(instanceId),
             service,
-            AgentSettings.getInstanceId(),
+            instanceId,
             BuildDigest.computeDigest(System.getProperty("java.class.path", "")));
     List<Hook> hooks = new ArrayList<>(Hooks.ALL);
     String replayEnvironment = System.getenv(ReplayEnvironment.VARIABLE);
@@ -67,8 +68,8 @@ public final class AgentInstaller {
   }
 
   /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */
-  private static long generateEmitterId() {
+  private static long generateEmitterId(String instanceId) {
     long time = Hashing.combineHashes(System.currentTimeMillis(), System.nanoTime());
-    return Hashing.combineHashes(time, Hashing.hashText(AgentSettings.getInstanceId()));
+    return Hashing.combineHashes(time, Hashing.hashText(instanceId));
   }
 }

@@ -15,7 +15,6 @@ import org.objectweb.asm.ClassReader;
  * intrinsic or would also see the libraries' own calls. Thread-safe.
  */
 public final class CallSiteTransformer implements ClassFileTransformer {
-  private static final int CONSTANT_CLASS_TAG = 7;
 
   /** Libraries whose clock readings and random values become the application's data or checks. */
   private static final String[] VALUE_LIBRARIES = {
@@ -63,7 +62,7 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     }
     try {
       ClassReader reader = new ClassReader(classFile);
-      if (!referencesOwner(reader)) {
+      if (!referencesReplacedMethod(reader)) {
         return null;
       }
       Weaver.checkAgentVisible(loader);
@@ -74,13 +73,9 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     }
   }
 
-  private boolean referencesOwner(ClassReader reader) {
-    char[] buffer = new char[reader.getMaxStringLength()];
-    for (int index = 1; index < reader.getItemCount(); index++) {
-      int offset = reader.getItem(index);
-      if (offset > 0
-          && reader.readByte(offset - 1) == CONSTANT_CLASS_TAG
-          && replacements.isOwner(reader.readUTF8(offset, buffer))) {
+  private boolean referencesReplacedMethod(ClassReader reader) {
+    for (MethodReference method : MethodReference.readAll(reader)) {
+      if (replacements.mayReplace(method.owner(), method.name())) {
         return true;
       }
     }

@@ -11,24 +11,15 @@ import org.objectweb.asm.ClassReader;
  * supertype or subtype of the class whose method runs. Immutable.
  */
 final class CalledMethods {
-  private static final int METHOD_TAG = 10;
-  private static final int INTERFACE_METHOD_TAG = 11;
 
   private final int[] signatures;
 
   CalledMethods(ClassReader reader) {
-    char[] buffer = new char[reader.getMaxStringLength()];
     int[] found = new int[reader.getItemCount()];
     int count = 0;
-    for (int index = 1; index < found.length; index++) {
-      int offset = reader.getItem(index);
-      int tag = offset > 0 ? reader.readByte(offset - 1) : 0;
-      if ((tag == METHOD_TAG || tag == INTERFACE_METHOD_TAG)
-          && !isJdkOwner(reader.readClass(offset, buffer))) {
-        int nameOffset = reader.getItem(reader.readUnsignedShort(offset + 2));
-        found[count++] =
-            hashSignature(
-                reader.readUTF8(nameOffset, buffer), reader.readUTF8(nameOffset + 2, buffer));
+    for (MethodReference method : MethodReference.readAll(reader)) {
+      if (!isJdkOwner(method.owner())) {
+        found[count++] = hashSignature(method.name(), method.descriptor());
       }
     }
     signatures = Arrays.copyOf(found, count);

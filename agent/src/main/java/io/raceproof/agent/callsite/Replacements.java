@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -23,16 +24,22 @@ import org.objectweb.asm.Type;
 /**
  * Maps JDK methods to the static methods that replace calls to them. A replacement has the JDK
  * method's name. It takes the receiver, if any, then the arguments, and last, if it records a
- * value, the hash of the calling method. Immutable.
+ * value, the hash of the calling method. Thread-safe.
  */
 final class Replacements {
   /** {@code receivers} holds the descriptors under which the holder's methods take a receiver. */
-  private record Rule(
-      String holder, Set<String> methods, List<String> receivers, boolean takesCaller) {}
+  private record Rule(Class<?> holderClass, List<String> receivers, boolean takesCaller) {
+    String getHolder() {
+      return Type.getInternalName(holderClass);
+    }
+  }
 
   record Replacement(String holder, String descriptor, boolean takesCaller) {}
 
   private final Map<String, Rule> rulesByOwner = new HashMap<>();
+
+  /** Filled on demand, since reflection loads the types in all of a holder's signatures. */
+  private final Map<Class<?>, Set<String>> methodsByHolder = new ConcurrentHashMap<>();
 
   Replacements() {
     addRule(
@@ -56,11 +63,15 @@ final class Replacements {
         BlockingQueue.class);
   }
 
-  /** Whether a class that references {@code internalName} may have calls to rewrite. */
-  boolean isOwner(String internalName) {
-    return rulesByOwner.containsKey(internalName)
-        || internalName.startsWith("java/time/")
-        || internalName.equals("java/util/Date");
+  /** Whether a class that references this method may have a call to rewrite. */
+  boolean mayReplace(String owner, String name) {
+    Rule rule = rulesByOwner.get(owner);
+    for (String method : rule == null ? Set.<String>of() : getMethods(rule)) {
+      if (method.startsWith(name)) {
+        return true;
+      }
+    }
+    return (name.equals("now") && owner.startsWith("java/time/")) || owner.equals("java/util/Date");
   }
 
   @Nullable Replacement findForCall(
@@ -72,8 +83,8 @@ final class Replacements {
     String suffix =
         rule.takesCaller ? descriptor.substring(1).replace(")", "I)") : descriptor.substring(1);
     for (String receiver : isStatic ? List.of("") : rule.receivers) {
-      if (rule.methods.contains(name + "(" + receiver + suffix)) {
-        return new Replacement(rule.holder, "(" + receiver + suffix, rule.takesCaller);
+      if (getMethods(rule).contains(name + "(" + receiver + suffix)) {
+        return new Replacement(rule.getHolder(), "(" + receiver + suffix, rule.takesCaller);
       }
     }
     return null;
@@ -91,27 +102,33 @@ final class Replacements {
       return null;
     }
     String descriptor = isStatic ? target.getDesc() : captured + target.getDesc().substring(1);
-    return rule.methods.contains(target.getName() + descriptor)
-        ? new Replacement(rule.holder, descriptor, false)
+    return getMethods(rule).contains(target.getName() + descriptor)
+        ? new Replacement(rule.getHolder(), descriptor, false)
         : null;
   }
 
-  private void addRule(Class<?> holder, String owners, Class<?>... receiverTypes) {
-    Set<String> methods = new HashSet<>();
-    for (Method method : holder.getDeclaredMethods()) {
-      if (Modifier.isPublic(method.getModifiers())) {
-        methods.add(method.getName() + Type.getMethodDescriptor(method));
+  private Set<String> getMethods(Rule rule) {
+    Set<String> methods = methodsByHolder.get(rule.holderClass);
+    if (methods == null) {
+      methods = new HashSet<>();
+      for (Method method : rule.holderClass.getDeclaredMethods()) {
+        if (Modifier.isPublic(method.getModifiers())) {
+          methods.add(method.getName() + Type.getMethodDescriptor(method));
+        }
       }
+      methodsByHolder.put(rule.holderClass, methods);
     }
+    return methods;
+  }
+
+  private void addRule(Class<?> holder, String owners, Class<?>... receiverTypes) {
     List<String> receivers = new ArrayList<>();
     for (Class<?> type : receiverTypes) {
       receivers.add(Type.getDescriptor(type));
     }
     boolean recordsValues = holder == TimeCalls.class || holder == RandomCalls.class;
     for (String owner : owners.split(" ", -1)) {
-      rulesByOwner.put(
-          "java/" + owner,
-          new Rule(Type.getInternalName(holder), methods, receivers, recordsValues));
+      rulesByOwner.put("java/" + owner, new Rule(holder, receivers, recordsValues));
     }
   }
 }
