@@ -1,11 +1,15 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The accesses of the horizon. An entry's index never changes, and a link to a removed entry reads
@@ -13,7 +17,8 @@ import java.util.List;
  */
 final class AccessLog {
   static final long NONE = -1;
-  static final int CHUNK_ENTRY_COUNT = 1024;
+  private static final int CHUNK_SHIFT = 10;
+  static final int CHUNK_ENTRY_COUNT = 1 << CHUNK_SHIFT;
 
   /** The intrusive lists that run through the entries. */
   enum Link {
@@ -26,7 +31,9 @@ final class AccessLog {
     /** The pruned reads, or writes, of one key. */
     OLDER_ON_KEY(4),
     /** The pruned reads, or writes, of one field. */
-    OLDER_ON_FIELD(5);
+    OLDER_ON_FIELD(5),
+    /** All accesses to one key. */
+    PREVIOUS_ON_KEY(6);
 
     private final int offset;
 
@@ -35,32 +42,68 @@ final class AccessLog {
     }
   }
 
-  private static final int LINK_COUNT = Link.values().length;
-  private static final int MAX_FREE_CHUNK_COUNT = 64;
+  /** Work that is done only for contended keys. An entry's mark implies its key's older ones'. */
+  enum Mark {
+    INDEXED_BY_TRACE(1),
+    IN_PRUNED_LISTS(2);
+
+    private final int flag;
+
+    Mark(int flag) {
+      this.flag = flag;
+    }
+  }
+
+  // After its links, an entry has one int32 with its marks, WRITE_FLAG and a digest of its variant.
+  private static final int STATE_OFFSET = 7;
+  private static final int INTS_PER_ENTRY = 8;
+  private static final int WRITE_FLAG = 4;
+  private static final int FLAG_MASK = 7;
+  private static final int ENTRY_BYTES =
+      PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
+  private static final int MAX_FREE_CHUNK_COUNT = 256;
 
   private static final class Chunk {
     final PackedAccesses accesses = new PackedAccesses(CHUNK_ENTRY_COUNT);
-    final long[] variantIds = new long[CHUNK_ENTRY_COUNT];
-    final int[] linkDistances = new int[CHUNK_ENTRY_COUNT * LINK_COUNT];
+    final int[] links = new int[CHUNK_ENTRY_COUNT * INTS_PER_ENTRY];
     long maxEndMicros = Long.MIN_VALUE;
   }
 
-  private final List<Chunk> chunks = new ArrayList<>();
+  /** A ring whose length is a power of two. */
+  private @Nullable Chunk[] chunks = new Chunk[1];
+
+  /** For each of {@link #chunks}: the latest end or trace start in it and all earlier chunks. */
+  private long[] reachedMicros = new long[1];
 
   /** Reuse spares the garbage collector from copying each chunk to the old generation. */
   private final Deque<Chunk> freeChunks = new ArrayDeque<>();
 
+  private final long[] markedIndexes = new long[64];
   private long firstIndex;
   private long nextIndex;
+  private long latestMicros = Long.MIN_VALUE;
+  private long labelBytes;
 
-  long appendAccess(PackedAccesses source, int sourceIndex) {
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
+  void appendAccess(PackedAccesses source, int sourceSlot) {
     if (getSlot(nextIndex) == 0) {
-      chunks.add(freeChunks.isEmpty() ? new Chunk() : freeChunks.removeLast());
+      addChunk();
     }
     Chunk chunk = getChunk(nextIndex);
-    chunk.accesses.addCopy(source, sourceIndex);
-    chunk.maxEndMicros = Math.max(chunk.maxEndMicros, source.getEndMicros(sourceIndex));
-    return nextIndex++;
+    chunk.accesses.addCopy(source, sourceSlot);
+    chunk.links[getStateOffset(nextIndex)] =
+        source.getOperation(sourceSlot).type.isWrite() ? WRITE_FLAG : 0;
+    long endMicros = source.getEndMicros(sourceSlot);
+    chunk.maxEndMicros = Math.max(chunk.maxEndMicros, endMicros);
+    latestMicros =
+        Math.max(latestMicros, Math.max(endMicros, source.getTraceStartMicros(sourceSlot)));
+    reachedMicros[getRingSlot(nextIndex)] = latestMicros;
+    if (getSlot(++nextIndex) == 0) {
+      labelBytes += chunk.accesses.getLabelCapacityBytes();
+    }
   }
 
   AccessRecord getAccess(long index) {
@@ -83,27 +126,119 @@ final class AccessLog {
     return getChunk(index).accesses.getFieldHash(getSlot(index));
   }
 
+  long getStartMicros(long index) {
+    return getChunk(index).accesses.getStartMicros(getSlot(index));
+  }
+
+  long getTraceStartMicros(long index) {
+    return getChunk(index).accesses.getTraceStartMicros(getSlot(index));
+  }
+
+  SiteOperation getOperation(long index) {
+    return getChunk(index).accesses.getOperation(getSlot(index));
+  }
+
+  ValueSummary getBefore(long index) {
+    return getChunk(index).accesses.getBefore(getSlot(index));
+  }
+
+  ValueSummary getAfter(long index) {
+    return getChunk(index).accesses.getAfter(getSlot(index));
+  }
+
+  boolean isWrite(long index) {
+    return (getState(index) & WRITE_FLAG) != 0;
+  }
+
+  /** Returns the causal order of two entries of one trace. */
+  Label.Order compareLabels(long index, long otherIndex) {
+    Label.Order order = Label.compareInTask(openLabel(index), openLabel(otherIndex));
+    return order != null
+        ? order
+        : Label.readFrom(openLabel(index)).compareCausally(Label.readFrom(openLabel(otherIndex)));
+  }
+
+  /**
+   * Returns false for {@link #NONE}, or if this entry and all earlier ones ended before {@code
+   * micros} in traces that started before it. It does not touch the entry.
+   */
+  boolean reachesTime(long index, long micros) {
+    return index != NONE && reachedMicros[getRingSlot(index)] >= micros;
+  }
+
   /** The bound of the chunk answers for an old entry without a cache miss. */
   boolean endsBefore(long index, long micros) {
     return getChunk(index).maxEndMicros < micros || getEndMicros(index) < micros;
   }
 
-  long getVariantId(long index) {
-    return getChunk(index).variantIds[getSlot(index)];
+  /** Returns an even digest of the variant id, or 0 before the entry is paired. */
+  int getVariantDigest(long index) {
+    return getState(index) & ~FLAG_MASK;
   }
 
-  void setVariantId(long index, long variantId) {
-    getChunk(index).variantIds[getSlot(index)] = variantId;
+  static int digestVariant(long variantId) {
+    return (int) variantId & ~FLAG_MASK;
+  }
+
+  /** Call it once for each entry. */
+  void setVariant(long index, long variantId) {
+    getChunk(index).links[getStateOffset(index)] |= digestVariant(variantId);
+  }
+
+  boolean hasMark(long index, Mark mark) {
+    return (getState(index) & mark.flag) != 0;
+  }
+
+  /**
+   * Marks a key's entries through {@code lastIndex}, and passes on those that were unmarked, oldest
+   * first.
+   */
+  void markKeyEntries(long lastIndex, Mark mark, LongConsumer consumer) {
+    long[] indexes = markedIndexes;
+    int count = 0;
+    for (long index = lastIndex;
+        index != NONE && !hasMark(index, mark);
+        index = getLink(index, Link.PREVIOUS_ON_KEY)) {
+      getChunk(index).links[getStateOffset(index)] |= mark.flag;
+      if (count == indexes.length) {
+        indexes = Arrays.copyOf(indexes, 2 * count);
+      }
+      indexes[count++] = index;
+    }
+    while (count > 0) {
+      consumer.accept(indexes[--count]);
+    }
   }
 
   long getLink(long index, Link link) {
-    int distance = getChunk(index).linkDistances[getSlot(index) * LINK_COUNT + link.offset];
+    int distance = getChunk(index).links[getSlot(index) * INTS_PER_ENTRY + link.offset];
     return distance == 0 || index + distance < firstIndex ? NONE : index + distance;
   }
 
   void setLink(long index, Link link, long targetIndex) {
-    getChunk(index).linkDistances[getSlot(index) * LINK_COUNT + link.offset] =
+    getChunk(index).links[getSlot(index) * INTS_PER_ENTRY + link.offset] =
         targetIndex == NONE ? 0 : Math.toIntExact(targetIndex - index);
+  }
+
+  /**
+   * Loads the links of {@code indexes} in a loop without dependencies, so that their cache misses
+   * overlap.
+   */
+  void prefetchLinks(long[] indexes, int count) {
+    long sum = 0;
+    for (int offset = 0; offset < count; offset++) {
+      sum += getState(indexes[offset]);
+    }
+    prefetchedSum += sum;
+  }
+
+  void prefetchChunk(long index) {
+    Chunk chunk = getChunk(index);
+    long sum = chunk.accesses.prefetchWords();
+    for (int offset = 0; offset < chunk.links.length; offset += 2 * INTS_PER_ENTRY) {
+      sum += chunk.links[offset];
+    }
+    prefetchedSum += sum;
   }
 
   long getFirstIndex() {
@@ -118,25 +253,66 @@ final class AccessLog {
     return nextIndex - firstIndex;
   }
 
+  long getBytes() {
+    return getSize() * ENTRY_BYTES + labelBytes;
+  }
+
   /** Returns the latest end time in the first chunk. */
   long getFirstChunkEndMicros() {
-    return chunks.get(0).maxEndMicros;
+    return getChunk(firstIndex).maxEndMicros;
   }
 
   /** Removes the first chunk, which must be full. */
   void removeFirstChunk() {
-    Chunk chunk = chunks.remove(0);
+    Chunk chunk = getChunk(firstIndex);
+    chunks[getRingSlot(firstIndex)] = null;
+    labelBytes -= chunk.accesses.getLabelCapacityBytes();
     if (freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
       chunk.accesses.clear();
-      Arrays.fill(chunk.linkDistances, 0);
+      Arrays.fill(chunk.links, 0);
       chunk.maxEndMicros = Long.MIN_VALUE;
       freeChunks.addLast(chunk);
     }
     firstIndex += CHUNK_ENTRY_COUNT;
   }
 
+  private void addChunk() {
+    if (getSize() >> CHUNK_SHIFT == chunks.length) {
+      growRing();
+    }
+    chunks[getRingSlot(nextIndex)] = freeChunks.isEmpty() ? new Chunk() : freeChunks.removeLast();
+  }
+
+  private void growRing() {
+    @Nullable Chunk[] oldChunks = chunks;
+    long[] oldMicros = reachedMicros;
+    chunks = new Chunk[2 * oldChunks.length];
+    reachedMicros = new long[chunks.length];
+    for (long index = firstIndex; index < nextIndex; index += CHUNK_ENTRY_COUNT) {
+      int slot = getRingSlot(index);
+      chunks[slot] = oldChunks[slot % oldChunks.length];
+      reachedMicros[slot] = oldMicros[slot % oldChunks.length];
+    }
+  }
+
+  private ByteReader openLabel(long index) {
+    return getChunk(index).accesses.openLabel(getSlot(index));
+  }
+
+  private int getState(long index) {
+    return getChunk(index).links[getStateOffset(index)];
+  }
+
+  private static int getStateOffset(long index) {
+    return getSlot(index) * INTS_PER_ENTRY + STATE_OFFSET;
+  }
+
   private Chunk getChunk(long index) {
-    return chunks.get((int) ((index - firstIndex) / CHUNK_ENTRY_COUNT));
+    return Objects.requireNonNull(chunks[getRingSlot(index)]);
+  }
+
+  private int getRingSlot(long index) {
+    return (int) (index >> CHUNK_SHIFT) & (chunks.length - 1);
   }
 
   private static int getSlot(long index) {

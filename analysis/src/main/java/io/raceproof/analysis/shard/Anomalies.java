@@ -3,6 +3,7 @@ package io.raceproof.analysis.shard;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Anomalies {
   /** The assumed bound on the clock error between two emitters. */
   static final long MAX_CLOCK_ERROR_MICROS = 2_000;
+
+  /** A key that is absent sooner than this after a write has probably not expired. */
+  private static final long MIN_EXPIRY_MICROS = 950_000;
 
   private Anomalies() {}
 
@@ -86,10 +90,15 @@ final class Anomalies {
       return false;
     }
     // Unless the value that was read contradicts the write, only overlapping commands can swap.
-    boolean contradicting =
-        sameField && write.after().kind() == read.before().kind() && !read.site().derivedValues();
-    return read.position().startMicros() - write.position().endMicros()
-        <= (contradicting ? clockErrorMicros : 0);
+    long toleranceMicros = 0;
+    if (sameField && !read.site().derivedValues()) {
+      if (write.after().kind() == read.before().kind()) {
+        toleranceMicros = clockErrorMicros;
+      } else if (write.after().kind() != ValueSummary.Kind.UNKNOWN) {
+        toleranceMicros = Math.min(clockErrorMicros, MIN_EXPIRY_MICROS);
+      }
+    }
+    return read.position().startMicros() - write.position().endMicros() <= toleranceMicros;
   }
 
   private static boolean isIssuedBefore(Position position, Position other) {

@@ -31,6 +31,7 @@ final class BoundaryTracker {
     final Conflict conflict;
     final Anomaly anomaly;
     final AccessRecord seedRead;
+    final long endMicros;
     long pathChangeMicros = Long.MAX_VALUE;
     boolean rangeChecked;
 
@@ -38,32 +39,46 @@ final class BoundaryTracker {
       this.conflict = conflict;
       this.anomaly = anomaly;
       this.seedRead = seedRead;
+      this.endMicros = conflict.getEndMicros();
     }
   }
 
+  private final AccessLog log;
   private final SiteProfiles profiles;
   private final Listener listener;
   private final Map<Long, HeldConflict> heldConflicts = new LinkedHashMap<>();
 
-  BoundaryTracker(SiteProfiles profiles, Listener listener) {
+  BoundaryTracker(AccessLog log, SiteProfiles profiles, Listener listener) {
+    this.log = log;
     this.profiles = profiles;
     this.listener = listener;
   }
 
   /** Learns from every access, whether or not it conflicts. */
-  void observeAccess(Participant participant) {
-    AccessRecord access = participant.access();
-    AccessRecord basis = participant.basis();
-    if (participant.isWrite()) {
-      if (basis != null && basis.after().hasNumber()) {
-        profiles
-            .getProfile(basis)
-            .getCheckedRange()
-            .addValue(basis.after().number() + ValueKind.getDelta(participant), access.keyHash());
+  void observeAccess(ParticipantCursor participant) {
+    long index = participant.getIndex();
+    if (log.isWrite(index)) {
+      if (participant.getBasisIndex() != AccessLog.NONE) {
+        recordExpectedResult(index, participant.getBasisIndex());
       }
-    } else if (participant.laterWrites().isEmpty() && !heldConflicts.isEmpty()) {
-      markPathChange(access, Anomaly.SHARED_CHECK);
-      markPathChange(access, Anomaly.NONE);
+    } else if (!participant.hasLaterWrite() && log.getOperation(index).profile.isSeedOfConflict()) {
+      AccessRecord read = log.getAccess(index);
+      markPathChange(read, Anomaly.SHARED_CHECK);
+      markPathChange(read, Anomaly.NONE);
+    }
+  }
+
+  private void recordExpectedResult(long index, long basisIndex) {
+    ValueSummary read = log.getAfter(basisIndex);
+    if (read.hasNumber()) {
+      boolean sameField = log.getFieldHash(basisIndex) == log.getFieldHash(index);
+      long delta =
+          ValueKind.getDelta(
+              log.getBefore(index), sameField ? read : ValueSummary.UNKNOWN, log.getAfter(index));
+      log.getOperation(basisIndex)
+          .profile
+          .getCheckedRange()
+          .addValue(read.number() + delta, log.getKeyHash(index));
     }
   }
 
@@ -92,13 +107,14 @@ final class BoundaryTracker {
       oldest.remove();
     }
     heldConflicts.put(slotId, next);
+    profiles.getProfile(seedRead).markSeedOfConflict();
   }
 
   void advanceTo(long micros) {
     for (Iterator<HeldConflict> iterator = heldConflicts.values().iterator();
         iterator.hasNext(); ) {
       HeldConflict held = iterator.next();
-      long ageMicros = micros - held.conflict.getEndMicros();
+      long ageMicros = micros - held.endMicros;
       if (ageMicros >= SETTLE_MICROS) {
         releaseConflict(held);
         if (ageMicros >= RETENTION_MICROS || held.pathChangeMicros != Long.MAX_VALUE) {

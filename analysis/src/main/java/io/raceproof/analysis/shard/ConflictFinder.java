@@ -5,14 +5,14 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs each access with the latest conflicting access of every variant on its resource, so that
  * cost is accesses times variants. Each key and each field has a read list and a write list, in
- * descending end time. A list is pruned while it is scanned. Not thread-safe.
+ * descending end time. A list is pruned while it is scanned. A key's accesses enter the lists only
+ * once one of them may conflict, so most keys never have any. Not thread-safe.
  */
 final class ConflictFinder {
   /** How much later than it did a detached access is assumed able to run. */
@@ -21,12 +21,13 @@ final class ConflictFinder {
   private static final int MAX_VARIANT_COUNT = 256;
   private static final int SKIP_BUDGET_PER_ACCESS = 32;
   private static final int MAX_SKIP_BUDGET = 1 << 21;
-  private static final int PREFETCH_COUNT = 64;
+  private static final int MAX_WALK_COUNT = 16;
   private static final int PATTERN_SLOT_COUNT = 4096;
   private static final int PARTICIPANT_CACHE_SIZE = 256;
 
   private final AccessLog log;
   private final ListHeads heads;
+  private final ParticipantCursor partners;
   private final long horizonMicros;
   private final Consumer<Conflict> consumer;
 
@@ -39,7 +40,7 @@ final class ConflictFinder {
 
   // The variants that the current scan has met. Each keeps the entries of two traces, so that an
   // access finds a partner outside its own.
-  private final long[] variantIds = new long[MAX_VARIANT_COUNT];
+  private final int[] variantDigests = new int[MAX_VARIANT_COUNT];
   private final long[] variantTraceIds = new long[MAX_VARIANT_COUNT];
   private final boolean[] variantFull = new boolean[MAX_VARIANT_COUNT];
   private int variantCount;
@@ -59,60 +60,110 @@ final class ConflictFinder {
   ConflictFinder(AccessLog log, long horizonMicros, Consumer<Conflict> consumer) {
     this.log = log;
     this.heads = new ListHeads(log);
+    this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
     this.consumer = consumer;
   }
 
-  /** Reports the conflicts of {@code current} with the participants passed before it. */
-  void findConflicts(Participant current) {
-    if (current.index() % PREFETCH_COUNT == 0) {
-      prefetchLists(current.index());
-    }
+  /** Reports the conflicts of the access at {@code cursor} with those passed before it. */
+  void findConflicts(ParticipantCursor cursor) {
+    long index = cursor.getIndex();
     skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_ACCESS);
+    SiteOperation operation = log.getOperation(index);
+    if (operation.isDetached()) {
+      int slot = getPatternSlot(operation);
+      detachedEndMicros[slot] = Math.max(detachedEndMicros[slot], log.getEndMicros(index));
+    }
+    log.setVariant(index, cursor.getVariantId());
+    if (cursor.getConcurrentCount() > 0 || mayHavePartner(index)) {
+      pairAccess(cursor);
+    }
+  }
+
+  long getBytes() {
+    return heads.getBytes();
+  }
+
+  /** Returns false only if no scan for this entry could meet another trace. */
+  private boolean mayHavePartner(long index) {
+    AccessLog.Link link =
+        log.isWrite(index) ? AccessLog.Link.PREVIOUS_ON_KEY : AccessLog.Link.PREVIOUS_WRITE;
+    if (log.getLink(index, link) == AccessLog.NONE) {
+      return false;
+    }
+    return mayReachOtherTrace(index, link, findScanStart(index))
+        || (log.getOperation(index).type == AccessType.WRITE
+            && mayReachOtherTrace(
+                index, AccessLog.Link.PREVIOUS_WRITE, log.getEndMicros(index) - horizonMicros));
+  }
+
+  private boolean mayReachOtherTrace(long index, AccessLog.Link link, long fromMicros) {
+    long olderIndex = log.getLink(index, link);
+    for (int count = 0; log.reachesTime(olderIndex, fromMicros); count++) {
+      if (count == MAX_WALK_COUNT
+          || (log.getTraceId(olderIndex) != log.getTraceId(index)
+              && log.getEndMicros(olderIndex) >= fromMicros)) {
+        return true;
+      }
+      olderIndex = log.getLink(olderIndex, link);
+    }
+    return false;
+  }
+
+  private void pairAccess(ParticipantCursor cursor) {
+    Participant current = cursor.toParticipant();
     AccessRecord access = current.access();
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;
-    if (access.site().detached()) {
-      int slot = getPatternSlot(access);
-      detachedEndMicros[slot] = Math.max(detachedEndMicros[slot], access.position().endMicros());
-    }
-    log.setVariantId(current.index(), current.variantId());
-    for (long index : current.concurrentIndexes()) {
-      AccessRecord other = log.getAccess(index);
-      if ((current.isWrite() || other.type().isWrite()) && access.overlapsField(other)) {
+    for (int offset = 0; offset < cursor.getConcurrentCount(); offset++) {
+      long index = cursor.getConcurrentIndex(offset);
+      if ((current.isWrite() || log.isWrite(index))
+          && AccessRecord.fieldsOverlap(access.fieldHash(), log.getFieldHash(index))) {
         reportConflict(current, index, Conflict.Relation.SAME_TRACE);
       }
     }
-    updateLists(current, Hashing.mixBits(access.keyHash()), AccessLog.Link.OLDER_ON_KEY);
+    insertEntriesThrough(log.getLink(current.index(), AccessLog.Link.PREVIOUS_ON_KEY));
+    scanLists(current, AccessLog.Link.OLDER_ON_KEY);
     if (access.fieldHash() != 0) {
-      updateLists(
-          current,
-          Hashing.combineHashes(access.keyHash(), access.fieldHash()),
-          AccessLog.Link.OLDER_ON_FIELD);
+      scanLists(current, AccessLog.Link.OLDER_ON_FIELD);
     }
   }
 
-  private void prefetchLists(long fromIndex) {
-    long[] listIds = new long[(int) Math.min(PREFETCH_COUNT, log.getNextIndex() - fromIndex)];
-    Arrays.setAll(listIds, offset -> Hashing.mixBits(log.getKeyHash(fromIndex + offset)));
-    heads.prefetchSlots(listIds, listIds.length);
+  private void insertEntriesThrough(long lastIndex) {
+    log.markKeyEntries(
+        lastIndex,
+        AccessLog.Mark.IN_PRUNED_LISTS,
+        index -> {
+          insertEntry(index, AccessLog.Link.OLDER_ON_KEY);
+          if (log.getFieldHash(index) != 0) {
+            insertEntry(index, AccessLog.Link.OLDER_ON_FIELD);
+          }
+        });
   }
 
-  private void updateLists(Participant current, long resourceHash, AccessLog.Link link) {
-    long readListId = resourceHash & ~1L;
-    long writeListId = resourceHash | 1;
-    scanList(current, writeListId, link, current.access().type() == AccessType.WRITE);
+  private long getListId(long index, AccessLog.Link link, boolean writes) {
+    long resourceHash =
+        link == AccessLog.Link.OLDER_ON_KEY
+            ? Hashing.mixBits(log.getKeyHash(index))
+            : Hashing.combineHashes(log.getKeyHash(index), log.getFieldHash(index));
+    return writes ? resourceHash | 1 : resourceHash & ~1L;
+  }
+
+  private void scanLists(Participant current, AccessLog.Link link) {
+    scanList(
+        current,
+        getListId(current.index(), link, /* writes= */ true),
+        link,
+        current.access().type() == AccessType.WRITE);
     if (current.isWrite()) {
-      scanList(current, readListId, link, false);
+      scanList(current, getListId(current.index(), link, /* writes= */ false), link, false);
     }
-    insertEntry(current, current.isWrite() ? writeListId : readListId, link);
   }
 
   private void scanList(
       Participant current, long listId, AccessLog.Link link, boolean includeSequential) {
     Position position = current.getPosition();
     long horizonStartMicros = position.endMicros() - horizonMicros;
-    long fromMicros =
-        current.access().site().detached() ? horizonStartMicros : findScanStart(current.access());
+    long fromMicros = findScanStart(current.index());
     // Two field accesses meet in the field's lists instead.
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variantCount = 0;
@@ -120,8 +171,11 @@ final class ConflictFinder {
     for (long index = heads.getHead(listId);
         index != AccessLog.NONE;
         index = log.getLink(index, link)) {
-      if (skipBudget > 0 && isSequentialSuccessor(index, current.access())) {
+      if (skipBudget > 0 && isSequentialSuccessor(index, current.index())) {
         skipBudget--;
+        if (!(wholeKeyOnly && log.getFieldHash(index) != 0) && isNextWrite(index, current, link)) {
+          reportConflict(current, index, Conflict.Relation.SEQUENTIAL);
+        }
         newerIndex = index;
         continue;
       }
@@ -130,16 +184,14 @@ final class ConflictFinder {
           index, consecutive ? Math.min(fromMicros, horizonStartMicros) : fromMicros)) {
         return;
       }
-      Retention retention = decideRetention(index, position);
+      Retention retention = decideRetention(index, position.traceId());
       if (retention == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(index, link));
         continue;
       }
       newerIndex = index;
       if (retention == Retention.PAIR && !(wholeKeyOnly && log.getFieldHash(index) != 0)) {
-        Participant recent = findRecentParticipant(index);
-        Conflict.Relation relation =
-            findRelation(current.access(), recent != null ? recent.access() : log.getAccess(index));
+        Conflict.Relation relation = findRelation(current.index(), index);
         if (relation != Conflict.Relation.SEQUENTIAL || consecutive) {
           reportConflict(current, index, relation);
         }
@@ -148,72 +200,90 @@ final class ConflictFinder {
   }
 
   /** Such an entry follows a late access, and must not displace the partners behind it. */
-  private boolean isSequentialSuccessor(long index, AccessRecord access) {
-    return !log.endsBefore(index, access.position().endMicros() + 1)
-        && findRelation(access, log.getAccess(index)) == Conflict.Relation.SEQUENTIAL;
+  private boolean isSequentialSuccessor(long index, long currentIndex) {
+    return !log.endsBefore(index, log.getEndMicros(currentIndex) + 1)
+        && findRelation(currentIndex, index) == Conflict.Relation.SEQUENTIAL;
   }
 
-  /** An access from before the trace's start is a partner only if it is detached. */
-  private long findScanStart(AccessRecord access) {
-    long delayableMicros = access.position().startMicros() - DETACHED_DELAY_MICROS;
-    long traceStartMicros = access.position().traceStartMicros();
-    return detachedEndMicros[getPatternSlot(access)] < delayableMicros
+  /**
+   * Whether the sequential successor {@code index} replaces the value of the late {@code current}.
+   */
+  private boolean isNextWrite(long index, Participant current, AccessLog.Link link) {
+    long olderIndex = log.getLink(index, link);
+    return current.isWrite()
+        && log.getOperation(index).type == AccessType.WRITE
+        && log.getTraceId(index) != current.getPosition().traceId()
+        && (olderIndex == AccessLog.NONE
+            || log.endsBefore(olderIndex, current.getPosition().endMicros() + 1))
+        && log.endsBefore(index, current.getPosition().endMicros() + horizonMicros);
+  }
+
+  /** An access from before the trace's start is a partner only if either is detached. */
+  private long findScanStart(long index) {
+    SiteOperation operation = log.getOperation(index);
+    if (operation.isDetached()) {
+      return log.getEndMicros(index) - horizonMicros;
+    }
+    long delayableMicros = log.getStartMicros(index) - DETACHED_DELAY_MICROS;
+    long traceStartMicros = log.getTraceStartMicros(index);
+    return detachedEndMicros[getPatternSlot(operation)] < delayableMicros
         ? traceStartMicros
         : Math.min(traceStartMicros, delayableMicros);
   }
 
-  private static int getPatternSlot(AccessRecord access) {
-    return (int) access.patternId() & (PATTERN_SLOT_COUNT - 1);
+  private static int getPatternSlot(SiteOperation operation) {
+    return (int) operation.patternId & (PATTERN_SLOT_COUNT - 1);
   }
 
-  private Retention decideRetention(long index, Position current) {
-    long variantId = log.getVariantId(index) + (log.getFieldHash(index) == 0 ? 0 : 1);
+  private Retention decideRetention(long index, long currentTraceId) {
+    int digest = log.getVariantDigest(index) + (log.getFieldHash(index) == 0 ? 0 : 1);
     long traceId = log.getTraceId(index);
     for (int variant = 0; variant < variantCount; variant++) {
-      if (variantIds[variant] == variantId) {
+      if (variantDigests[variant] == digest) {
         if (variantFull[variant] || variantTraceIds[variant] == traceId) {
           return Retention.REMOVE;
         }
         variantFull[variant] = true;
-        return variantTraceIds[variant] == current.traceId() ? Retention.PAIR : Retention.KEEP;
+        return variantTraceIds[variant] == currentTraceId ? Retention.PAIR : Retention.KEEP;
       }
     }
     if (variantCount == MAX_VARIANT_COUNT) {
       return Retention.REMOVE;
     }
-    variantIds[variantCount] = variantId;
+    variantDigests[variantCount] = digest;
     variantTraceIds[variantCount] = traceId;
     variantFull[variantCount++] = false;
-    return traceId == current.traceId() ? Retention.KEEP : Retention.PAIR;
+    return traceId == currentTraceId ? Retention.KEEP : Retention.PAIR;
   }
 
   /** Inserts by end time. Only an access that arrived behind the watermark passes any entry. */
-  private void insertEntry(Participant current, long listId, AccessLog.Link link) {
-    long headIndex = heads.replaceHead(listId, current.index());
+  private void insertEntry(long index, AccessLog.Link link) {
+    long listId = getListId(index, link, log.isWrite(index));
+    long headIndex = heads.replaceHead(listId, index);
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
     variantCount = 0;
     while (olderIndex != AccessLog.NONE
-        && !log.endsBefore(olderIndex, current.getPosition().endMicros() + 1)) {
+        && !log.endsBefore(olderIndex, log.getEndMicros(index) + 1)) {
       skipBudget = Math.max(0, skipBudget - 1);
       if (skipBudget == 0
-          && decideRetention(olderIndex, current.getPosition()) == Retention.REMOVE) {
+          && decideRetention(olderIndex, log.getTraceId(index)) == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(olderIndex, link));
       } else {
         newerIndex = olderIndex;
       }
       olderIndex = log.getLink(olderIndex, link);
     }
-    log.setLink(current.index(), link, olderIndex);
+    log.setLink(index, link, olderIndex);
     if (newerIndex != AccessLog.NONE) {
-      log.setLink(newerIndex, link, current.index());
+      log.setLink(newerIndex, link, index);
       heads.replaceHead(listId, headIndex);
     }
   }
 
   private void reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
     Participant recent = findRecentParticipant(otherIndex);
-    Participant other = recent != null ? recent : Participant.load(log, otherIndex);
+    Participant other = recent != null ? recent : partners.loadParticipant(otherIndex);
     if (current.isSubsumed(other.access())
         || other.isSubsumed(current.access())
         || isCommutative(current, other)) {
@@ -230,18 +300,18 @@ final class ConflictFinder {
     return recent != null && recent.index() == index ? recent : null;
   }
 
-  private static Conflict.Relation findRelation(AccessRecord current, AccessRecord other) {
-    boolean inOrder = other.position().endMicros() <= current.position().endMicros();
-    AccessRecord earlier = inOrder ? other : current;
-    AccessRecord later = inOrder ? current : other;
-    long endMicros = earlier.position().endMicros();
-    if (later.position().traceStartMicros() <= endMicros) {
+  private Conflict.Relation findRelation(long currentIndex, long otherIndex) {
+    boolean inOrder = log.getEndMicros(otherIndex) <= log.getEndMicros(currentIndex);
+    long earlierIndex = inOrder ? otherIndex : currentIndex;
+    long laterIndex = inOrder ? currentIndex : otherIndex;
+    long endMicros = log.getEndMicros(earlierIndex);
+    if (log.getTraceStartMicros(laterIndex) <= endMicros) {
       return Conflict.Relation.OVERLAPPING;
     }
     boolean delayable =
-        earlier.site().detached()
-            && later.position().startMicros() - endMicros <= DETACHED_DELAY_MICROS;
-    return delayable || later.site().detached()
+        log.getOperation(earlierIndex).site.detached()
+            && log.getStartMicros(laterIndex) - endMicros <= DETACHED_DELAY_MICROS;
+    return delayable || log.getOperation(laterIndex).site.detached()
         ? Conflict.Relation.DETACHED
         : Conflict.Relation.SEQUENTIAL;
   }

@@ -7,8 +7,8 @@ package io.raceproof.analysis.shard;
  * cache line. Not thread-safe.
  */
 final class ListHeads {
-  private static final int SEGMENT_BITS = 6;
-  private static final int MIN_SLOT_COUNT = 16;
+  private static final int SEGMENT_BITS = 9;
+  private static final int MIN_SLOT_COUNT = 4;
 
   private final AccessLog log;
 
@@ -21,8 +21,14 @@ final class ListHeads {
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSum;
 
+  private long wordCount = (2L * MIN_SLOT_COUNT) << SEGMENT_BITS;
+
   ListHeads(AccessLog log) {
     this.log = log;
+  }
+
+  long getBytes() {
+    return wordCount * Long.BYTES;
   }
 
   long getHead(long listId) {
@@ -38,7 +44,9 @@ final class ListHeads {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       long[] slots = segments[getSegmentIndex(listIds[index])];
-      sum += slots[getHomeOffset(slots, listIds[index])];
+      int offset = getHomeOffset(slots, listIds[index]);
+      // A probe often continues into the next cache line.
+      sum += slots[offset] + slots[Math.min(offset + 8, slots.length - 1)];
     }
     prefetchedSum += sum;
   }
@@ -72,6 +80,7 @@ final class ListHeads {
       }
     }
     segments[segmentIndex] = slots;
+    wordCount += slots.length - oldSlots.length;
     usedSlotCounts[segmentIndex] = liveCount;
   }
 

@@ -1,135 +1,190 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
-import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.clock.Label;
-import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.Arrays;
 
-/**
- * A growable list of accesses in primitive arrays, which the garbage collector need not trace. Not
- * thread-safe.
- */
+/** A growable list of accesses that needs no object for each of them. Not thread-safe. */
 final class PackedAccesses {
   // The words of an access. A pair holds two int32 values, high half first.
   private static final int END_MICROS = 0;
   private static final int TRACE_ID = 1;
   private static final int FIELD_AND_FLAGS_PAIR = 2;
   private static final int KEY_HASH = 3;
-  private static final int START_MICROS = 4;
-  private static final int TRACE_START_MICROS = 5;
-  private static final int DIGEST_PAIR = 6;
-  private static final int NUMBER_BEFORE = 7;
-  private static final int NUMBER_AFTER = 8;
-  private static final int WORD_COUNT = 9;
 
-  // Flags: access type (bits 0-7), kind before (8-15), kind after (16-23), indeterminate (24).
-  private static final int INDETERMINATE_FLAG = 1 << 24;
-  private static final AccessType[] TYPES = AccessType.values();
+  /** How long before the end the access and its trace started. Both saturate at 35 minutes. */
+  private static final int AGE_PAIR = 4;
+
+  private static final int DIGEST_PAIR = 5;
+  private static final int NUMBER_BEFORE = 6;
+  private static final int NUMBER_AFTER = 7;
+  private static final int WORD_COUNT = 8;
+
+  /** The size of an access without its label. */
+  static final int ENTRY_BYTES = WORD_COUNT * Long.BYTES + 2 * Integer.BYTES;
+
+  // Flags: kind before (bits 0-7), kind after (8-15), indeterminate (16).
+  private static final int INDETERMINATE_FLAG = 1 << 16;
+  private static final int INITIAL_LABEL_BYTES = 8;
   private static final ValueSummary.Kind[] KINDS = ValueSummary.Kind.values();
 
+  private final ByteWriter labels;
   private long[] words;
-  private AccessSite[] sites;
-  private Label[] labels;
+  private SiteOperation[] operations;
+
+  /** The offset of each access's label in {@link #labels}, then the end of the last. */
+  private int[] labelOffsets;
+
   private int size;
 
   PackedAccesses(int initialCapacity) {
     words = new long[initialCapacity * WORD_COUNT];
-    sites = new AccessSite[initialCapacity];
-    labels = new Label[initialCapacity];
+    operations = new SiteOperation[initialCapacity];
+    labelOffsets = new int[initialCapacity + 1];
+    labels = new ByteWriter(initialCapacity * INITIAL_LABEL_BYTES);
   }
 
-  /** {@code sharedSite} and {@code sharedLabel} equal those of {@code access}. */
   @SuppressWarnings("EnumOrdinal")
-  void addAccess(AccessRecord access, AccessSite sharedSite, Label sharedLabel) {
-    Position position = access.position();
+  void addAccess(AccessView access, SiteOperation operation) {
+    ValueSummary before = access.getBefore();
+    ValueSummary after = access.getAfter();
     int flags =
-        access.type().ordinal()
-            | (access.before().kind().ordinal() << 8)
-            | (access.after().kind().ordinal() << 16)
-            | (access.indeterminate() ? INDETERMINATE_FLAG : 0);
-    int base = addEntry(sharedSite, sharedLabel);
-    words[base + END_MICROS] = position.endMicros();
-    words[base + TRACE_ID] = position.traceId();
-    words[base + FIELD_AND_FLAGS_PAIR] = packPair(access.fieldHash(), flags);
-    words[base + KEY_HASH] = access.keyHash();
-    words[base + START_MICROS] = position.startMicros();
-    words[base + TRACE_START_MICROS] = position.traceStartMicros();
-    words[base + DIGEST_PAIR] = packPair(access.before().digest(), access.after().digest());
-    words[base + NUMBER_BEFORE] = access.before().number();
-    words[base + NUMBER_AFTER] = access.after().number();
+        before.kind().ordinal()
+            | (after.kind().ordinal() << 8)
+            | (access.isIndeterminate() ? INDETERMINATE_FLAG : 0);
+    long endMicros = access.getEndMicros();
+    access.writeLabel(labels);
+    int base = addEntry(operation);
+    words[base + END_MICROS] = endMicros;
+    words[base + TRACE_ID] = access.getTraceId();
+    words[base + FIELD_AND_FLAGS_PAIR] = packPair(access.getFieldHash(), flags);
+    words[base + KEY_HASH] = access.getKeyHash();
+    words[base + AGE_PAIR] =
+        packPair(
+            saturateAge(endMicros - access.getStartMicros()),
+            saturateAge(endMicros - access.getTraceStartMicros()));
+    words[base + DIGEST_PAIR] = packPair(before.digest(), after.digest());
+    words[base + NUMBER_BEFORE] = before.number();
+    words[base + NUMBER_AFTER] = after.number();
   }
 
-  void addCopy(PackedAccesses source, int index) {
-    int base = addEntry(source.sites[index], source.labels[index]);
-    System.arraycopy(source.words, index * WORD_COUNT, words, base, WORD_COUNT);
+  void addCopy(PackedAccesses source, int slot) {
+    int labelOffset = source.labelOffsets[slot];
+    labels.writeRaw(
+        source.labels.array(), labelOffset, source.labelOffsets[slot + 1] - labelOffset);
+    int base = addEntry(source.operations[slot]);
+    System.arraycopy(source.words, slot * WORD_COUNT, words, base, WORD_COUNT);
   }
 
-  AccessRecord getAccess(int index) {
-    int base = index * WORD_COUNT;
-    int flags = (int) words[base + FIELD_AND_FLAGS_PAIR];
-    long digests = words[base + DIGEST_PAIR];
+  AccessRecord getAccess(int slot) {
     return new AccessRecord(
-        getKeyHash(index),
-        getFieldHash(index),
-        sites[index],
-        getType(index),
+        getKeyHash(slot),
+        getFieldHash(slot),
+        operations[slot].site,
+        operations[slot].type,
         new Position(
-            getTraceId(index),
-            labels[index],
-            words[base + TRACE_START_MICROS],
-            words[base + START_MICROS],
-            getEndMicros(index)),
-        new ValueSummary(
-            KINDS[(flags >> 8) & 0xff], (int) (digests >> 32), words[base + NUMBER_BEFORE]),
-        new ValueSummary(KINDS[(flags >> 16) & 0xff], (int) digests, words[base + NUMBER_AFTER]),
-        (flags & INDETERMINATE_FLAG) != 0);
+            getTraceId(slot),
+            Label.readFrom(openLabel(slot)),
+            getTraceStartMicros(slot),
+            getStartMicros(slot),
+            getEndMicros(slot)),
+        getBefore(slot),
+        getAfter(slot),
+        (getWord(slot, FIELD_AND_FLAGS_PAIR) & INDETERMINATE_FLAG) != 0);
   }
 
   void clear() {
     size = 0;
+    labels.clear();
   }
 
   int getSize() {
     return size;
   }
 
-  long getKeyHash(int index) {
-    return words[index * WORD_COUNT + KEY_HASH];
+  int getLabelCapacityBytes() {
+    return labels.array().length;
   }
 
-  long getEndMicros(int index) {
-    return words[index * WORD_COUNT + END_MICROS];
+  SiteOperation getOperation(int slot) {
+    return operations[slot];
   }
 
-  long getTraceId(int index) {
-    return words[index * WORD_COUNT + TRACE_ID];
+  long getKeyHash(int slot) {
+    return getWord(slot, KEY_HASH);
   }
 
-  int getFieldHash(int index) {
-    return (int) (words[index * WORD_COUNT + FIELD_AND_FLAGS_PAIR] >> 32);
+  int getFieldHash(int slot) {
+    return (int) (getWord(slot, FIELD_AND_FLAGS_PAIR) >> 32);
   }
 
-  AccessType getType(int index) {
-    return TYPES[(int) words[index * WORD_COUNT + FIELD_AND_FLAGS_PAIR] & 0xff];
+  long getTraceId(int slot) {
+    return getWord(slot, TRACE_ID);
   }
 
-  long getPatternId(int index) {
-    return sites[index].patternId();
+  long getTraceStartMicros(int slot) {
+    return getEndMicros(slot) - (int) getWord(slot, AGE_PAIR);
   }
 
-  /** Returns the offset of the new entry's words. */
-  private int addEntry(AccessSite site, Label label) {
-    if (size == sites.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
-      sites = Arrays.copyOf(sites, 2 * size);
-      labels = Arrays.copyOf(labels, 2 * size);
+  long getStartMicros(int slot) {
+    return getEndMicros(slot) - (getWord(slot, AGE_PAIR) >> 32);
+  }
+
+  long getEndMicros(int slot) {
+    return getWord(slot, END_MICROS);
+  }
+
+  ValueSummary getBefore(int slot) {
+    return new ValueSummary(
+        KINDS[(int) getWord(slot, FIELD_AND_FLAGS_PAIR) & 0xff],
+        (int) (getWord(slot, DIGEST_PAIR) >> 32),
+        getWord(slot, NUMBER_BEFORE));
+  }
+
+  ValueSummary getAfter(int slot) {
+    return new ValueSummary(
+        KINDS[((int) getWord(slot, FIELD_AND_FLAGS_PAIR) >> 8) & 0xff],
+        (int) getWord(slot, DIGEST_PAIR),
+        getWord(slot, NUMBER_AFTER));
+  }
+
+  /** Loads every access into the cache, and returns a value that depends on the loads. */
+  long prefetchWords() {
+    long sum = 0;
+    for (int slot = 0; slot < size; slot++) {
+      sum += getEndMicros(slot);
     }
-    sites[size] = site;
-    labels[size] = label;
+    return sum;
+  }
+
+  ByteReader openLabel(int slot) {
+    return new ByteReader(
+        labels.array(), labelOffsets[slot], labelOffsets[slot + 1] - labelOffsets[slot]);
+  }
+
+  private long getWord(int slot, int offset) {
+    return words[slot * WORD_COUNT + offset];
+  }
+
+  /** Adds the entry of the label just written, and returns the offset of its words. */
+  private int addEntry(SiteOperation operation) {
+    if (size == operations.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+      operations = Arrays.copyOf(operations, 2 * size);
+      labelOffsets = Arrays.copyOf(labelOffsets, 2 * size + 1);
+    }
+    operations[size] = operation;
+    labelOffsets[size + 1] = labels.length();
     return size++ * WORD_COUNT;
+  }
+
+  private static int saturateAge(long micros) {
+    return (int) Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, micros));
   }
 
   private static long packPair(int high, int low) {

@@ -3,7 +3,7 @@ package io.raceproof.analysis.shard;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The latest trace of each of the last few paths that started at one site. Not thread-safe. */
+/** A recent trace of each of the last few paths that started at one site. Not thread-safe. */
 final class PathExamples {
   private static final int MAX_PATH_COUNT = 4;
 
@@ -14,14 +14,12 @@ final class PathExamples {
 
   private final long[] paths = new long[MAX_PATH_COUNT * WORD_COUNT];
 
-  /** Returns the time of the example that this one replaces, or 0 for a new path. */
-  long recordPath(long pathId, long traceId, long endMicros) {
+  void recordPath(long pathId, long traceId, long endMicros) {
     int offset = findPathOffset(pathId);
-    long previousMicros = paths[offset] == pathId ? paths[offset + END_MICROS] : 0;
+
     paths[offset] = pathId;
     paths[offset + TRACE_ID] = traceId;
     paths[offset + END_MICROS] = endMicros;
-    return previousMicros;
   }
 
   /**

@@ -1,71 +1,111 @@
 package io.raceproof.analysis.shard;
 
-import io.raceproof.protocol.batch.AccessRecord;
-import io.raceproof.protocol.batch.AccessSite;
-import io.raceproof.protocol.clock.Label;
-import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.batch.AccessView;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds accesses until the watermark passes them, then releases them by end time. Not thread-safe.
  */
 final class ReorderBuffer {
-  /** Buckets of 4 ms are small enough to sort in the cache. */
-  private static final int BUCKET_SHIFT = 12;
+  private static final int DIGIT_BITS = 6;
 
-  private static final int LABEL_CACHE_SIZE = 1 << 14;
+  /** Buckets of 4 ms are small enough to sort in the cache, by two radix digits. */
+  private static final int BUCKET_SHIFT = 2 * DIGIT_BITS;
 
-  private final Map<Long, PackedAccesses> buckets = new HashMap<>();
-  private final PriorityQueue<Long> bucketIds = new PriorityQueue<>();
+  private static final int CACHE_SIZE = 1024;
+  private static final int MAX_FREE_BUCKET_COUNT = 128;
+  private static final int MAX_REUSED_BUCKET_SIZE = 4096;
 
-  /** Requests of one endpoint repeat their labels, so accesses share the instances. */
-  private final Label[] labelCache = new Label[LABEL_CACHE_SIZE];
+  private final TreeMap<Long, PackedAccesses> buckets = new TreeMap<>();
+  private final Deque<PackedAccesses> freeBuckets = new ArrayDeque<>();
 
+  // A direct-mapped cache of `buckets`.
+  private final long[] cachedBucketIds = new long[CACHE_SIZE];
+  private final @Nullable PackedAccesses[] cachedBuckets = new PackedAccesses[CACHE_SIZE];
+
+  private final int[] digitOffsets = new int[(1 << DIGIT_BITS) + 1];
+
+  // The low half of each element is a time within the bucket, and the high half its slot.
+  private long[] sortKeys = new long[0];
+  private long[] scratchKeys = new long[0];
   private long size;
 
-  void addAccess(AccessRecord access, AccessSite sharedSite) {
-    Long bucketId = access.position().endMicros() >> BUCKET_SHIFT;
-    PackedAccesses bucket = buckets.computeIfAbsent(bucketId, id -> new PackedAccesses(2));
-    if (bucket.getSize() == 0) {
-      bucketIds.add(bucketId);
+  void addAccess(AccessView access, SiteOperation operation) {
+    long bucketId = access.getEndMicros() >> BUCKET_SHIFT;
+    int slot = getCacheSlot(bucketId);
+    PackedAccesses bucket = cachedBuckets[slot];
+    if (bucket == null || cachedBucketIds[slot] != bucketId) {
+      bucket =
+          buckets.computeIfAbsent(
+              bucketId,
+              unused -> freeBuckets.isEmpty() ? new PackedAccesses(2) : freeBuckets.removeLast());
+      cachedBuckets[slot] = bucket;
+      cachedBucketIds[slot] = bucketId;
     }
-    bucket.addAccess(access, sharedSite, internLabel(access.position().label()));
+    bucket.addAccess(access, operation);
     size++;
   }
 
-  long getSize() {
-    return size;
+  long getBytes() {
+    return size * PackedAccesses.ENTRY_BYTES * 3 / 2;
   }
 
   boolean hasBucketBefore(long micros) {
-    return !bucketIds.isEmpty() && bucketIds.element() < micros >> BUCKET_SHIFT;
+    return !buckets.isEmpty() && buckets.firstKey() < micros >> BUCKET_SHIFT;
   }
 
-  /** Removes the oldest bucket and returns it sorted. */
-  PackedAccesses removeOldestBucket() {
-    PackedAccesses bucket = Objects.requireNonNull(buckets.remove(bucketIds.remove()));
-    size -= bucket.getSize();
-    long[] timesAndIndexes = new long[bucket.getSize()];
-    Arrays.setAll(
-        timesAndIndexes,
-        index -> ((bucket.getEndMicros(index) & ((1 << BUCKET_SHIFT) - 1)) << 32) | index);
-    Arrays.sort(timesAndIndexes);
-    PackedAccesses sorted = new PackedAccesses(bucket.getSize());
-    for (long timeAndIndex : timesAndIndexes) {
-      sorted.addCopy(bucket, (int) timeAndIndex);
+  /** Moves the oldest bucket to {@code log}, in the order of end times and then of arrival. */
+  void moveOldestBucket(AccessLog log) {
+    Map.Entry<Long, PackedAccesses> oldest = buckets.pollFirstEntry();
+    cachedBuckets[getCacheSlot(oldest.getKey())] = null;
+    PackedAccesses bucket = oldest.getValue();
+    int count = bucket.getSize();
+    size -= count;
+    sortBucket(bucket);
+    for (int index = 0; index < count; index++) {
+      log.appendAccess(bucket, (int) (sortKeys[index] >> Integer.SIZE));
     }
-    return sorted;
+    if (freeBuckets.size() < MAX_FREE_BUCKET_COUNT && count <= MAX_REUSED_BUCKET_SIZE) {
+      bucket.clear();
+      freeBuckets.addLast(bucket);
+    }
   }
 
-  private Label internLabel(Label label) {
-    int slot = (int) Hashing.mixBits(label.hashCode()) & (LABEL_CACHE_SIZE - 1);
-    if (!label.equals(labelCache[slot])) {
-      labelCache[slot] = label;
+  private void sortBucket(PackedAccesses bucket) {
+    int count = bucket.getSize();
+    if (sortKeys.length < count) {
+      sortKeys = new long[2 * count];
+      scratchKeys = new long[2 * count];
     }
-    return labelCache[slot];
+    for (int slot = 0; slot < count; slot++) {
+      sortKeys[slot] =
+          ((long) slot << Integer.SIZE) | (bucket.getEndMicros(slot) & ((1 << BUCKET_SHIFT) - 1));
+    }
+    sortByDigit(sortKeys, scratchKeys, count, 0);
+    sortByDigit(scratchKeys, sortKeys, count, DIGIT_BITS);
+  }
+
+  /** A stable counting sort. */
+  private void sortByDigit(long[] source, long[] target, int count, int shift) {
+    int mask = (1 << DIGIT_BITS) - 1;
+    Arrays.fill(digitOffsets, 0);
+    for (int index = 0; index < count; index++) {
+      digitOffsets[(((int) source[index] >> shift) & mask) + 1]++;
+    }
+    for (int digit = 1; digit <= mask; digit++) {
+      digitOffsets[digit] += digitOffsets[digit - 1];
+    }
+    for (int index = 0; index < count; index++) {
+      target[digitOffsets[((int) source[index] >> shift) & mask]++] = source[index];
+    }
+  }
+
+  private static int getCacheSlot(long bucketId) {
+    return (int) bucketId & (CACHE_SIZE - 1);
   }
 }

@@ -1,7 +1,6 @@
 package io.raceproof.analysis.shard;
 
-import io.raceproof.protocol.batch.AccessRecord;
-import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
@@ -11,26 +10,30 @@ import java.util.List;
  * in the accesses. It uses no clock: its output is a function of its calls. Not thread-safe.
  *
  * <p>An access passes three stages. It waits in the {@link ReorderBuffer} for the watermark. It is
- * then appended to the {@link AccessLog} and linked to the other accesses of its trace to its key.
- * {@link #LOOKAHEAD_MICROS} later, when it is known what its request did next, it is paired.
+ * then appended to the {@link AccessLog} and linked to the earlier accesses to its key. {@link
+ * #LOOKAHEAD_MICROS} later, when it is known what its request did next, it is paired.
  */
 public final class ResourceShard {
   /** How far pairing lags the watermark. */
   public static final long LOOKAHEAD_MICROS = 1_000_000;
 
-  /** A log entry and its share of the hash tables, if every access has a key of its own. */
-  private static final int BYTES_PER_ACCESS = 220;
+  /** A busy shard advances in larger steps, because each step starts with cold caches. */
+  private static final long BUSY_STEP_MICROS = 250_000;
 
-  private static final long MIN_CAPACITY = 4L * AccessLog.CHUNK_ENTRY_COUNT;
-  private static final long MAX_CAPACITY = 1L << 30;
+  private static final long BUSY_PENDING_BYTES = 256 << 10;
+  private static final long MIN_LOG_SIZE = 2L * AccessLog.CHUNK_ENTRY_COUNT;
+
+  /** Links are int32 distances. */
+  private static final long MAX_LOG_SIZE = 1L << 30;
 
   private final long horizonMicros;
   private final long retentionMicros;
-  private final long capacity;
+  private final long memoryBytes;
   private final WitnessListener listener;
   private final ReorderBuffer pending = new ReorderBuffer();
   private final AccessLog log = new AccessLog();
-  private final ListHeads heads = new ListHeads(log);
+  private final AccessLinker linker = new AccessLinker(log);
+  private final ParticipantCursor cursor = new ParticipantCursor(log);
   private final SiteProfiles profiles = new SiteProfiles();
   private final HotKeyCounter hotKeys = new HotKeyCounter();
   private final ConflictFinder finder;
@@ -45,12 +48,12 @@ public final class ResourceShard {
     this.listener = listener;
     horizonMicros = limits.horizonMicros();
     retentionMicros = limits.retentionMicros();
-    capacity =
-        Math.min(MAX_CAPACITY, Math.max(MIN_CAPACITY, limits.memoryBytes() / BYTES_PER_ACCESS));
+    memoryBytes = limits.memoryBytes();
     publisher = new WitnessPublisher(log, profiles, horizonMicros, listener);
     selector = new WitnessSelector(profiles, publisher);
     boundaries =
         new BoundaryTracker(
+            log,
             profiles,
             (conflict, anomaly, kind) -> selector.addConflict(conflict, anomaly, kind, 0));
     finder = new ConflictFinder(log, horizonMicros, this::classifyConflict);
@@ -60,9 +63,9 @@ public final class ResourceShard {
    * Adds an access, in any order but only once. One that arrives behind the watermark is paired
    * with the accesses that pruning has kept.
    */
-  public void addAccess(AccessRecord access) {
+  public void addAccess(AccessView access) {
     pending.addAccess(access, profiles.registerAccess(access));
-    while (pending.getSize() > capacity / 2) {
+    while (pending.getBytes() > memoryBytes / 2) {
       appendOldestBucket();
     }
   }
@@ -72,6 +75,9 @@ public final class ResourceShard {
    * due.
    */
   public void advanceTo(long micros) {
+    if (pending.getBytes() > BUSY_PENDING_BYTES && micros < watermarkMicros + BUSY_STEP_MICROS) {
+      return;
+    }
     watermarkMicros = Math.max(watermarkMicros, micros);
     while (pending.hasBucketBefore(watermarkMicros)) {
       appendOldestBucket();
@@ -106,61 +112,24 @@ public final class ResourceShard {
   }
 
   private void appendOldestBucket() {
-    PackedAccesses bucket = pending.removeOldestBucket();
-    long[] listIds = new long[2 * bucket.getSize()];
-    int listCount = 0;
-    for (int slot = 0; slot < bucket.getSize(); slot++) {
-      listIds[listCount++] = getTraceListId(bucket, slot);
-      if (bucket.getType(slot).isWrite()) {
-        listIds[listCount++] = getWriteListId(bucket, slot);
-      }
+    long fromIndex = log.getNextIndex();
+    pending.moveOldestBucket(log);
+    for (long index = fromIndex; index < log.getNextIndex(); index++) {
+      hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
     }
-    heads.prefetchSlots(listIds, listCount);
-    for (int slot = 0; slot < bucket.getSize(); slot++) {
-      appendAccess(bucket, slot);
-    }
-  }
-
-  private void appendAccess(PackedAccesses bucket, int slot) {
-    long index = log.appendAccess(bucket, slot);
-    appendToList(
-        getTraceListId(bucket, slot),
-        index,
-        AccessLog.Link.PREVIOUS_IN_TRACE,
-        AccessLog.Link.NEXT_IN_TRACE);
-    if (bucket.getType(slot).isWrite()) {
-      appendToList(
-          getWriteListId(bucket, slot),
-          index,
-          AccessLog.Link.PREVIOUS_WRITE,
-          AccessLog.Link.NEXT_WRITE);
-    }
-    hotKeys.countAccess(bucket.getKeyHash(slot), bucket.getPatternId(slot));
-    if (log.getSize() + pending.getSize() > capacity
-        && log.getSize() > AccessLog.CHUNK_ENTRY_COUNT) {
+    linker.linkNewEntries();
+    while (log.getSize() > MAX_LOG_SIZE
+        || (log.getSize() > MIN_LOG_SIZE && getBytes() > memoryBytes)) {
       if (log.getFirstChunkEndMicros()
-          >= bucket.getEndMicros(slot) - LOOKAHEAD_MICROS - horizonMicros) {
+          >= log.getEndMicros(log.getNextIndex() - 1) - LOOKAHEAD_MICROS - horizonMicros) {
         evictedThroughMicros = Math.max(evictedThroughMicros, log.getFirstChunkEndMicros());
       }
       removeFirstChunk();
     }
   }
 
-  private static long getTraceListId(PackedAccesses bucket, int slot) {
-    return Hashing.combineHashes(bucket.getKeyHash(slot), bucket.getTraceId(slot));
-  }
-
-  private static long getWriteListId(PackedAccesses bucket, int slot) {
-    return Hashing.mixBits(bucket.getKeyHash(slot));
-  }
-
-  private void appendToList(
-      long listId, long index, AccessLog.Link backward, AccessLog.Link forward) {
-    long previousIndex = heads.replaceHead(listId, index);
-    if (previousIndex != AccessLog.NONE) {
-      log.setLink(index, backward, previousIndex);
-      log.setLink(previousIndex, forward, index);
-    }
+  private long getBytes() {
+    return pending.getBytes() + log.getBytes() + linker.getBytes() + finder.getBytes();
   }
 
   /** Pairs first whatever could still need the chunk. */
@@ -179,17 +148,17 @@ public final class ResourceShard {
   }
 
   private void pairNextAccess() {
-    Participant participant = Participant.load(log, nextPairedIndex++);
-    if (participant.basis() == null) {
-      profiles
-          .getProfile(participant.first())
-          .recordPath(
-              participant.pathId(),
-              participant.getPosition().traceId(),
-              participant.getPosition().endMicros());
+    long index = nextPairedIndex++;
+    if (index % AccessLog.CHUNK_ENTRY_COUNT == 0) {
+      log.prefetchChunk(index);
     }
-    boundaries.observeAccess(participant);
-    finder.findConflicts(participant);
+    cursor.moveTo(index);
+    if (cursor.getBasisIndex() == AccessLog.NONE) {
+      log.getOperation(cursor.getFirstIndex())
+          .recordPath(cursor.getPathId(), log.getTraceId(index), log.getEndMicros(index));
+    }
+    boundaries.observeAccess(cursor);
+    finder.findConflicts(cursor);
   }
 
   private void classifyConflict(Conflict conflict) {

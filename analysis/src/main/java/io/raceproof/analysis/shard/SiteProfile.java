@@ -1,7 +1,5 @@
 package io.raceproof.analysis.shard;
 
-import io.raceproof.protocol.batch.AccessSite;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,12 +11,6 @@ final class SiteProfile {
    */
   static final int MAX_PATTERN_COUNT = 8;
 
-  private static final int MAX_SHARED_SITE_COUNT = 32;
-
-  /** A site refreshes the examples of its code about once per second. */
-  private static final int REFRESH_SHIFT = 20;
-
-  private final List<AccessSite> sharedSites = new ArrayList<>();
   private final long[] patternIds = new long[MAX_PATTERN_COUNT];
 
   private final PathExamples sitePaths = new PathExamples();
@@ -30,29 +22,29 @@ final class SiteProfile {
   private final Transitions transitions = new Transitions();
   private int patternCount;
   private boolean unboundedPatterns;
+  private boolean seedOfConflict;
 
   SiteProfile(PathExamples codePaths) {
     this.codePaths = codePaths;
   }
 
-  /** Returns an equal instance that log entries can share. */
-  AccessSite internSite(AccessSite site) {
-    for (AccessSite shared : sharedSites) {
-      if (shared.equals(site)) {
-        return shared;
-      }
-    }
-    if (sharedSites.size() < MAX_SHARED_SITE_COUNT) {
-      sharedSites.add(site);
-    }
+  void addPattern(long patternId) {
     if (!unboundedPatterns
-        && Arrays.stream(patternIds, 0, patternCount).noneMatch(id -> id == site.patternId())) {
+        && Arrays.stream(patternIds, 0, patternCount).noneMatch(id -> id == patternId)) {
       unboundedPatterns = patternCount == MAX_PATTERN_COUNT;
       if (!unboundedPatterns) {
-        patternIds[patternCount++] = site.patternId();
+        patternIds[patternCount++] = patternId;
       }
     }
-    return site;
+  }
+
+  /** Whether {@link BoundaryTracker} has ever held a conflict that started with a read here. */
+  boolean isSeedOfConflict() {
+    return seedOfConflict;
+  }
+
+  void markSeedOfConflict() {
+    seedOfConflict = true;
   }
 
   boolean hasUnboundedPatterns() {
@@ -69,10 +61,8 @@ final class SiteProfile {
   }
 
   void recordPath(long pathId, long traceId, long endMicros) {
-    long previousMicros = sitePaths.recordPath(pathId, traceId, endMicros);
-    if (previousMicros >> REFRESH_SHIFT != endMicros >> REFRESH_SHIFT) {
-      codePaths.recordPath(pathId, traceId, endMicros);
-    }
+    sitePaths.recordPath(pathId, traceId, endMicros);
+    codePaths.recordPath(pathId, traceId, endMicros);
   }
 
   /** Returns examples of other paths from this site or, if it has none, from the same code. */

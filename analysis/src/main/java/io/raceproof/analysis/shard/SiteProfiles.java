@@ -2,6 +2,7 @@ package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.PatternUsage;
@@ -31,6 +32,11 @@ final class SiteProfiles {
   private final GenerationalMap<SiteProfile> profiles = new GenerationalMap<>(MAX_SITE_COUNT);
   private final GenerationalMap<PathExamples> pathsByCode = new GenerationalMap<>(MAX_SITE_COUNT);
 
+  /** Open addressing. A table that is a quarter full is replaced by an empty one. */
+  private @Nullable SiteOperation[] operations = new SiteOperation[1024];
+
+  private int operationCount;
+
   SiteProfile getProfile(AccessRecord access) {
     long siteId = access.site().siteId();
     int slot = (int) siteId & (CACHE_SIZE - 1);
@@ -49,22 +55,51 @@ final class SiteProfiles {
         () -> new SiteProfile(pathsByCode.getOrCreate(site.codeId(), PathExamples::new)));
   }
 
-  /** Records the usage of the access's pattern, and returns a shared instance of its site. */
-  AccessSite registerAccess(AccessRecord access) {
-    SiteProfile profile = getProfile(access);
-    AccessSite site = profile.internSite(access.site());
-    PatternUsage usage = describeUsage(access);
-    PatternUsage known = usages.get(site.patternId());
+  /** Records the usage of the access's pattern, and returns its shared operation. */
+  SiteOperation registerAccess(AccessView access) {
+    SiteOperation operation = internOperation(access.getSite(), access.getType());
+    if (!operation.usageFinal) {
+      recordUsage(operation, describeUsage(access));
+    }
+    return operation;
+  }
+
+  private SiteOperation internOperation(AccessSite site, AccessType type) {
+    long id = SiteOperation.computeId(site, type);
+    int slot = (int) id;
+    for (SiteOperation known;
+        (known = operations[slot & (operations.length - 1)]) != null;
+        slot++) {
+      if (known.id == id) {
+        return known;
+      }
+    }
+    SiteOperation operation = new SiteOperation(site, type, loadProfile(site));
+    operation.profile.addPattern(site.patternId());
+    operations[slot & (operations.length - 1)] = operation;
+    if (++operationCount > operations.length / 4) {
+      operations = new SiteOperation[Math.min(2 * operations.length, 4 * MAX_SITE_COUNT)];
+      operationCount = 0;
+    }
+    return operation;
+  }
+
+  private void recordUsage(SiteOperation operation, PatternUsage usage) {
+
+    PatternUsage known = usages.get(usage.patternId());
     if (known != null) {
       PatternUsage merged = known.merge(usage);
       if (!merged.equals(known)) {
-        usages.put(site.patternId(), merged);
+        usages.put(usage.patternId(), merged);
       }
     } else if (usages.size()
-        < (profile.hasUnboundedPatterns() ? MAX_UNBOUNDED_PATTERN_COUNT : MAX_PATTERN_COUNT)) {
-      usages.put(site.patternId(), usage);
+        < (operation.profile.hasUnboundedPatterns()
+            ? MAX_UNBOUNDED_PATTERN_COUNT
+            : MAX_PATTERN_COUNT)) {
+      usages.put(usage.patternId(), usage);
     }
-    return site;
+    operation.usageFinal =
+        known != null && (operation.type != AccessType.INCREMENT || usage.rewritten());
   }
 
   Signature getSignature(Conflict conflict) {
@@ -82,18 +117,18 @@ final class SiteProfiles {
     return List.copyOf(usages.values());
   }
 
-  private static PatternUsage describeUsage(AccessRecord access) {
-    AccessType type = access.type();
+  private static PatternUsage describeUsage(AccessView access) {
+    AccessType type = access.getType();
     boolean read = type == AccessType.READ;
     boolean byOne =
-        access.after().hasNumber()
-            && access.before().kind() != ValueSummary.Kind.UNKNOWN
-            && access.after().number() - access.before().number() == 1;
+        access.getAfter().hasNumber()
+            && access.getBefore().kind() != ValueSummary.Kind.UNKNOWN
+            && access.getAfter().number() - access.getBefore().number() == 1;
     return new PatternUsage(
-        access.patternId(),
+        access.getSite().patternId(),
         read,
-        type == AccessType.UPDATE || (read && access.site().detached()),
+        type == AccessType.UPDATE || (read && access.getSite().detached()),
         type == AccessType.WRITE
-            || (type == AccessType.INCREMENT && !byOne && !access.indeterminate()));
+            || (type == AccessType.INCREMENT && !byOne && !access.isIndeterminate()));
   }
 }

@@ -49,15 +49,22 @@ enum ValueKind {
   static long getDelta(Participant participant) {
     AccessRecord access = participant.access();
     AccessRecord basis = participant.basis();
-    ValueSummary before = access.before();
-    if (before.kind() == ValueSummary.Kind.UNKNOWN
-        && basis != null
-        && basis.fieldHash() == access.fieldHash()) {
-      before = basis.after();
-    }
+    return getDelta(
+        access.before(),
+        basis != null && basis.fieldHash() == access.fieldHash()
+            ? basis.after()
+            : ValueSummary.UNKNOWN,
+        access.after());
+  }
+
+  /**
+   * {@code read} is the value that the basis returned, and stands in for an unknown {@code
+   * replaced}.
+   */
+  static long getDelta(ValueSummary replaced, ValueSummary read, ValueSummary written) {
+    ValueSummary before = replaced.kind() == ValueSummary.Kind.UNKNOWN ? read : replaced;
     boolean known =
-        access.after().hasNumber()
-            && (before.hasNumber() || before.kind() == ValueSummary.Kind.ABSENT);
-    return known ? access.after().number() - before.number() : 0;
+        written.hasNumber() && (before.hasNumber() || before.kind() == ValueSummary.Kind.ABSENT);
+    return known ? written.number() - before.number() : 0;
   }
 }

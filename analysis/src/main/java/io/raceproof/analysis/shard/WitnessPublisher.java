@@ -31,6 +31,7 @@ final class WitnessPublisher {
       long occurrenceCount) {}
 
   private final AccessLog log;
+  private final ParticipantCursor cursor;
   private final SiteProfiles profiles;
   private final long horizonMicros;
   private final WitnessListener listener;
@@ -39,6 +40,7 @@ final class WitnessPublisher {
   WitnessPublisher(
       AccessLog log, SiteProfiles profiles, long horizonMicros, WitnessListener listener) {
     this.log = log;
+    this.cursor = new ParticipantCursor(log);
     this.profiles = profiles;
     this.horizonMicros = horizonMicros;
     this.listener = listener;
@@ -83,7 +85,7 @@ final class WitnessPublisher {
             && !log.endsBefore(index, readMicros);
         count++) {
       AccessRecord write = log.getAccess(index);
-      if (log.getVariantId(index) == lost.variantId()
+      if (log.getVariantDigest(index) == AccessLog.digestVariant(lost.variantId())
           && write.position().startMicros() > readMicros
           && write.position().traceId() != overwrite.getPosition().traceId()
           && write.overlapsField(overwrite.access())
@@ -95,7 +97,7 @@ final class WitnessPublisher {
       }
       index = log.getLink(index, AccessLog.Link.PREVIOUS_WRITE);
     }
-    return new Conflict(Participant.load(log, chosenIndex), overwrite, conflict.relation());
+    return new Conflict(cursor.loadParticipant(chosenIndex), overwrite, conflict.relation());
   }
 
   private Witness createWitness(Selection selection) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,26 +19,46 @@ final class WriteHistory {
 
   private static final int MAX_WRITER_COUNT = 2;
 
+  private final AccessLog log;
   private final Conflict conflict;
   private final List<AccessRecord> writes = new ArrayList<>();
+  private final List<AccessRecord> observations = new ArrayList<>();
   private boolean truncated;
 
   WriteHistory(AccessLog log, Conflict conflict) {
+    this.log = log;
     this.conflict = conflict;
+    for (Participant side : List.of(conflict.earlier(), conflict.later())) {
+      observations.add(side.first());
+      observations.add(side.access());
+      if (side.basis() != null) {
+        observations.add(side.basis());
+      }
+    }
+  }
+
+  /**
+   * Loads the writes that {@code filter} accepts, omitting any number of those before {@code
+   * fromMicros}.
+   */
+  private void loadWrites(long fromMicros, LongPredicate filter) {
+    writes.clear();
+    truncated = false;
     Participant writer = conflict.later().isWrite() ? conflict.later() : conflict.earlier();
     writes.add(writer.access());
     if (writer.index() < log.getFirstIndex()) {
       truncated = true;
     } else {
-      addWrites(log, writer.index(), AccessLog.Link.PREVIOUS_WRITE);
-      addWrites(log, writer.index(), AccessLog.Link.NEXT_WRITE);
+      addWrites(writer.index(), AccessLog.Link.PREVIOUS_WRITE, fromMicros, filter);
+      addWrites(writer.index(), AccessLog.Link.NEXT_WRITE, Long.MIN_VALUE, filter);
     }
   }
 
   /** Returns other traces that wrote during the conflict, or ran during it and wrote afterwards. */
   List<Long> listConcurrentWriters() {
+    long endMicros = conflict.getEndMicros();
+    loadWrites(conflict.getStartMicros(), index -> log.getTraceStartMicros(index) <= endMicros);
     return streamOtherWrites()
-        .filter(write -> write.position().traceStartMicros() <= conflict.getEndMicros())
         .map(AccessRecord::position)
         .sorted(Comparator.comparingLong(Position::endMicros))
         .map(Position::traceId)
@@ -52,41 +73,64 @@ final class WriteHistory {
    * counts.
    */
   @Nullable MissingEvidence findMissingEvidence() {
-    if (truncated || conflict.later().access().site().derivedValues()) {
+    if (conflict.later().access().site().derivedValues()) {
       return null;
     }
-    List<AccessRecord> observations = streamObservations().toList();
+    List<AccessRecord> changes = listChangedObservations();
+    if (changes.isEmpty()) {
+      return null;
+    }
+    // Each older write costs a cache miss, and those during the conflict nearly always suffice.
+    loadWrites(
+        conflict.getStartMicros(), index -> log.getStartMicros(index) <= conflict.getEndMicros());
+    if (changes.stream().allMatch(this::isExplained)) {
+      return null;
+    }
+    loadWrites(Long.MIN_VALUE, index -> true);
+    return truncated ? null : findUnexplainedChange(changes);
+  }
+
+  /**
+   * A snapshot read may return a value that was seen before the latest write, which is no change.
+   */
+  private List<AccessRecord> listChangedObservations() {
+    List<AccessRecord> changes = new ArrayList<>();
     for (AccessRecord observation : observations) {
-      // A snapshot read may return a value that was seen before the latest write.
-      if (observations.stream().anyMatch(previous -> hasChanged(previous, observation))
-          && observations.stream()
-              .noneMatch(
-                  previous ->
-                      previous.position().endMicros() < observation.position().endMicros()
-                          && previous.before().equals(observation.before()))
-          && writes.stream()
-              .noneMatch(write -> !write.indeterminate() && mayExplain(write, observation))) {
-        if (writes.stream().noneMatch(write -> mayExplain(write, observation))) {
-          return createEvidence(
-              MissingEvidence.Cause.UNRECORDED_WRITE,
-              "the key changed between the accesses, and no recorded write produced its new value");
-        }
-        if (streamOtherWrites().anyMatch(write -> mayExplain(write, observation))) {
-          return createEvidence(
-              MissingEvidence.Cause.INDETERMINATE_WRITE,
-              "the key changed between the accesses, after a write that received no reply");
-        }
+      boolean changed = false;
+      boolean seenBefore = false;
+      for (AccessRecord previous : observations) {
+        changed |= hasChanged(previous, observation);
+        seenBefore |=
+            previous.position().endMicros() < observation.position().endMicros()
+                && previous.before().equals(observation.before());
+      }
+      if (changed && !seenBefore) {
+        changes.add(observation);
+      }
+    }
+    return changes;
+  }
+
+  private boolean isExplained(AccessRecord observation) {
+    return writes.stream()
+        .anyMatch(write -> !write.indeterminate() && mayExplain(write, observation));
+  }
+
+  private @Nullable MissingEvidence findUnexplainedChange(List<AccessRecord> changes) {
+    for (AccessRecord observation : changes) {
+      if (writes.stream().noneMatch(write -> mayExplain(write, observation))) {
+        return createEvidence(
+            MissingEvidence.Cause.UNRECORDED_WRITE,
+            "the key changed between the accesses, and no recorded write produced its new value");
+      }
+      if (!isExplained(observation)
+          && streamOtherWrites().anyMatch(write -> mayExplain(write, observation))) {
+        return createEvidence(
+            MissingEvidence.Cause.INDETERMINATE_WRITE,
+            "the key changed between the accesses, after a write that received no reply");
       }
     }
     return null;
-  }
-
-  private Stream<AccessRecord> streamObservations() {
-    return Stream.of(conflict.earlier(), conflict.later())
-        .flatMap(
-            side ->
-                Stream.concat(
-                    Stream.of(side.first(), side.access()), Stream.ofNullable(side.basis())));
   }
 
   private Stream<AccessRecord> streamOtherWrites() {
@@ -96,13 +140,16 @@ final class WriteHistory {
             write ->
                 write.position().traceId() != conflict.earlier().getPosition().traceId()
                     && write.position().traceId() != conflict.later().getPosition().traceId())
-        .filter(write -> streamObservations().anyMatch(write::overlapsField));
+        .filter(write -> observations.stream().anyMatch(write::overlapsField));
   }
 
-  private void addWrites(AccessLog log, long fromIndex, AccessLog.Link direction) {
+  private void addWrites(
+      long fromIndex, AccessLog.Link direction, long fromMicros, LongPredicate filter) {
     long index = log.getLink(fromIndex, direction);
-    for (int count = 0; count < MAX_WRITE_COUNT && index != AccessLog.NONE; count++) {
-      writes.add(log.getAccess(index));
+    for (int count = 0; count < MAX_WRITE_COUNT && log.reachesTime(index, fromMicros); count++) {
+      if (filter.test(index)) {
+        writes.add(log.getAccess(index));
+      }
       index = log.getLink(index, direction);
     }
     // Writes that are a second away from the conflict cannot have been in flight during it.

@@ -2,6 +2,7 @@ package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
@@ -45,7 +46,7 @@ final class AccessHistory {
     List<AccessRecord> shuffled = new ArrayList<>(accesses);
     accesses.clear();
     Collections.shuffle(shuffled, new Random(1));
-    shuffled.forEach(shard::addAccess);
+    shuffled.stream().map(AccessView::of).forEach(shard::addAccess);
     for (long millis = 0; millis <= throughMillis; millis += 250) {
       shard.advanceTo(toMicros(millis));
     }

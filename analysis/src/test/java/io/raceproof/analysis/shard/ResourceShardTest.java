@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.analysis.shard.AccessHistory.Request;
 import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventId;
@@ -79,6 +80,40 @@ class ResourceShardTest {
     assertThat(history.runShard())
         .extracting(Witness::anomaly)
         .containsExactly(Anomaly.OVERWRITTEN_READ);
+  }
+
+  @Test
+  void valuesRevealAnOverwrittenReadWhenTheLostWriteArrivesLate() {
+    for (long millis : List.of(1000L, 0L)) {
+      Request request = history.startRequest(KEY, millis);
+      request.addRead(millis + 1, 5);
+      request.addWrite(millis + 2, 4);
+      history.runShard(20_000 - 10 * millis);
+    }
+
+    assertThat(history.witnesses)
+        .extracting(Witness::anomaly)
+        .containsExactly(Anomaly.OVERWRITTEN_READ);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 1", "1100, 0"})
+  void keyThatIsStillAbsentAfterAWriteIsAConflictUnlessItMayHaveExpired(
+      long secondMillis, int expectedCount) {
+    for (long millis : List.of(0L, secondMillis)) {
+      Request request = history.startRequest(KEY, millis);
+      request.addAccess(
+          AccessHistory.READ_SITE,
+          AccessType.READ,
+          millis + 1,
+          ValueSummary.ABSENT,
+          ValueSummary.ABSENT);
+      request.addWrite(millis + 2, 4);
+    }
+
+    assertThat(history.runShard())
+        .hasSize(expectedCount)
+        .allMatch(witness -> witness.anomaly() == Anomaly.OVERWRITTEN_READ);
   }
 
   @Test
@@ -286,7 +321,7 @@ class ResourceShardTest {
       for (AccessRecord access : delayed.accesses) {
         millis += 4000;
         delayed.shard.advanceTo(AccessHistory.toMicros(millis));
-        delayed.shard.addAccess(access);
+        delayed.shard.addAccess(AccessView.of(access));
       }
       delayed.shard.advanceTo(AccessHistory.toMicros(50_000));
 
@@ -322,7 +357,7 @@ class ResourceShardTest {
     AccessHistory small = new AccessHistory(1 << 20);
     for (long key = 1; key <= 20_000; key++) {
       small.startRequest(key, key * intervalMillis).addRead(key * intervalMillis, 1);
-      small.shard.addAccess(small.accesses.remove(0));
+      small.shard.addAccess(AccessView.of(small.accesses.remove(0)));
       small.shard.advanceTo(AccessHistory.toMicros(key * intervalMillis));
     }
     assertThat(small.shard.getEvictedThroughMicros() != 0).isEqualTo(expectedEviction);

@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.analysis.shard.ResourceShard;
 import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.benchmarks.BenchOptions;
-import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
 import java.lang.management.ManagementFactory;
@@ -76,7 +76,10 @@ public final class HotKeyCommand implements Callable<Integer> {
         warmUpAccessCount = accessCount;
       }
       long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      List<AccessRecord> accesses = workload.generateAccesses(StockWorkload.START_MICROS + micros);
+      List<AccessView> accesses =
+          workload.generateAccesses(StockWorkload.START_MICROS + micros).stream()
+              .map(AccessView::of)
+              .toList();
       excludedNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
       accessCount += accesses.size();
       accesses.forEach(shard::addAccess);

@@ -19,7 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +94,8 @@ public final class LookupServer {
       Set<LogEntry> entries,
       List<BatchId> unread,
       List<PatternUsage> usages) {
-    Set<Long> ids = request.keys().stream().map(LookupKey::id).collect(Collectors.toSet());
+    LongHashSet ids = new LongHashSet();
+    request.keys().forEach(key -> ids.add(key.id()));
     List<Event> events = new ArrayList<>();
     List<Event> linkedEvents = new ArrayList<>();
     List<BatchId> read = new ArrayList<>();
@@ -134,18 +135,10 @@ public final class LookupServer {
   /**
    * Returns the events of {@code entry} that carry one of {@code ids}, or null if it is unreadable.
    */
-  private @Nullable List<Event> readMatches(LogEntry entry, Set<Long> ids) {
+  private @Nullable List<Event> readMatches(LogEntry entry, LongHashSet ids) {
     try {
       Batch batch = log.readBatch(entry);
-      return batch == null
-          ? null
-          : batch.decodeEvents().stream()
-              .filter(
-                  event ->
-                      ids.contains(event.position().traceId())
-                          || event.messages().stream()
-                              .anyMatch(link -> ids.contains(link.messageId())))
-              .toList();
+      return batch == null ? null : batch.findEvents(ids::contains);
     } catch (FormatException e) {
       LOGGER.warn("The payload of {} is malformed: {}", entry.getBatchId(), e.getMessage());
       return null;

@@ -2,17 +2,19 @@ package io.raceproof.collector.shuffle;
 
 import io.raceproof.analysis.window.BatchReceipt;
 import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.protocol.batch.AccessCursor;
+import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.agrona.collections.LongHashSet;
 
 /**
  * Splits batches by the collectors of one map. Each collector gets one chunk per batch that has
@@ -49,17 +51,16 @@ final class ChunkWriter {
    */
   Set<Long> addBatch(Batch batch, long shuffledEpoch, long receivedMicros) {
     Arrays.fill(accessCounts, 0);
-    Arrays.stream(accesses).forEach(ByteWriter::clear);
-    LongHashSet patternIds = new LongHashSet();
-    batch.readAccesses(
-        access -> {
-          patternIds.add(access.patternId());
-          int partition = ClusterMap.getPartition(access.keyHash());
-          if (partitionEpochs[partition] > shuffledEpoch) {
-            access.writeTo(accesses[ownerIndexes[partition]]);
-            accessCounts[ownerIndexes[partition]]++;
-          }
-        });
+    for (ByteWriter writer : accesses) {
+      writer.clear();
+    }
+    for (AccessCursor cursor = new AccessCursor(batch.sections()); cursor.moveToNext(); ) {
+      int partition = ClusterMap.getPartition(cursor.getAccess().getKeyHash());
+      if (partitionEpochs[partition] > shuffledEpoch) {
+        cursor.getAccess().writeTo(accesses[ownerIndexes[partition]]);
+        accessCounts[ownerIndexes[partition]]++;
+      }
+    }
     for (int index = 0; index < chunks.length; index++) {
       if (accessCounts[index] > 0) {
         ByteWriter chunk = chunks[index];
@@ -71,7 +72,11 @@ final class ChunkWriter {
         chunk.writeRaw(accesses[index].array(), 0, accesses[index].length());
       }
     }
-    return Set.copyOf(patternIds);
+    Set<Long> patternIds = new HashSet<>();
+    for (AccessSite site : batch.sections().sites()) {
+      patternIds.add(site.patternId());
+    }
+    return patternIds;
   }
 
   /**

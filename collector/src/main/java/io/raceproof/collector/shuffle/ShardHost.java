@@ -6,7 +6,7 @@ import io.raceproof.analysis.shard.WitnessListener;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
-import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorStatus;
@@ -123,6 +123,7 @@ public final class ShardHost {
 
   /** Adds the chunks that a {@link ChunkWriter} of the current epoch wrote for this collector. */
   public void addChunks(Bytes chunks) {
+    AccessView access = new AccessView();
     for (ByteReader reader = new ByteReader(chunks); reader.remaining() > 0; ) {
       BatchId id = new BatchId(reader.readLong(), reader.readVarLong());
       long shuffledEpoch = reader.readVarLong();
@@ -132,11 +133,11 @@ public final class ShardHost {
             shard.epoch > shuffledEpoch && shard.batchIds.addId(id.emitterId(), id.sequence());
       }
       for (int count = reader.readCount(); count > 0; count--) {
-        AccessRecord access = AccessRecord.readFrom(reader);
-        Shard shard = shardsByPartition[ClusterMap.getPartition(access.keyHash())];
+        access.readFrom(reader);
+        Shard shard = shardsByPartition[ClusterMap.getPartition(access.getKeyHash())];
         if (shard.acceptsChunk) {
           shard.resources.addAccess(access);
-          lateAccesses.observeAccess(id, receivedMicros, access.position().endMicros());
+          lateAccesses.observeAccess(id, receivedMicros, access.getEndMicros());
         }
       }
     }

@@ -4,24 +4,17 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.FormatException;
 import java.nio.ByteBuffer;
 
-/** Iterates over a batch's accesses without allocating. Not thread-safe. */
+/** Iterates over a batch's accesses. Not thread-safe. */
 public final class AccessCursor {
   private final BatchSections sections;
-  private final byte[] array;
+  private final AccessView access = new AccessView();
   private final ByteReader reader;
   private long startMicros;
-  private int keyIndex;
-  private int siteIndex;
-  private int traceIndex;
-  private int tailOffset;
-  private int tailLength;
 
   public AccessCursor(BatchSections sections) {
     this.sections = sections;
     ByteBuffer accesses = sections.accesses();
-    int offset = accesses.arrayOffset();
-    array = accesses.array();
-    reader = new ByteReader(array, offset, accesses.limit());
+    reader = new ByteReader(accesses.array(), accesses.arrayOffset(), accesses.limit());
     startMicros = sections.baseMicros();
   }
 
@@ -33,24 +26,17 @@ public final class AccessCursor {
       return false;
     }
     startMicros += reader.readSignedVarLong();
-    keyIndex = reader.readIndex(sections.keyHashes().length);
-    siteIndex = reader.readIndex(sections.sites().size());
-    traceIndex = reader.readIndex(sections.traceIds().length);
-    tailLength = reader.readVarInt();
-    tailOffset = reader.skipBytes(tailLength);
+    access.setHead(
+        sections.keyHashes()[reader.readIndex(sections.keyHashes().length)],
+        sections.sites().get(reader.readIndex(sections.sites().size())),
+        sections.traceIds()[reader.readIndex(sections.traceIds().length)],
+        startMicros);
+    access.readTail(reader.readSection());
     return true;
   }
 
-  public long getKeyHash() {
-    return sections.keyHashes()[keyIndex];
-  }
-
-  public AccessRecord decodeAccess() {
-    return AccessRecord.readTail(
-        new ByteReader(array, tailOffset, tailLength),
-        getKeyHash(),
-        sections.sites().get(siteIndex),
-        sections.traceIds()[traceIndex],
-        startMicros);
+  /** Returns the view that each move updates. */
+  public AccessView getAccess() {
+    return access;
   }
 }

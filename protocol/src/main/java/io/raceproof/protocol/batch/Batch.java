@@ -1,6 +1,5 @@
 package io.raceproof.protocol.batch;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
@@ -9,8 +8,10 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -87,36 +88,53 @@ public final class Batch {
 
   public void readAccesses(Consumer<AccessRecord> consumer) {
     for (AccessCursor cursor = new AccessCursor(sections); cursor.moveToNext(); ) {
-      consumer.accept(cursor.decodeAccess());
+      consumer.accept(cursor.getAccess().toRecord());
     }
   }
 
   /** Decompresses the payload, which only a trace lookup needs. */
   public List<Event> decodeEvents() {
+    return decodeTraces(traceId -> true);
+  }
+
+  /** Returns the events whose trace id, or one of whose message ids, {@code idFilter} accepts. */
+  public List<Event> findEvents(LongPredicate idFilter) {
+    if (Arrays.stream(sections.messageIds()).noneMatch(idFilter)) {
+      return decodeTraces(idFilter);
+    }
+    return decodeEvents().stream()
+        .filter(
+            event ->
+                idFilter.test(event.position().traceId())
+                    || event.messages().stream().anyMatch(link -> idFilter.test(link.messageId())))
+        .toList();
+  }
+
+  private List<Event> decodeTraces(LongPredicate traceFilter) {
 
     long[] traceIds = sections.traceIds();
-    ByteReader content =
-        new ByteReader(decompressPayload(sections.payload(), sections.payloadLength()));
+    ByteReader content = decompressPayload(sections.payload(), sections.payloadLength());
     ByteReader metadata = content.readSection();
     EventCodec codec =
         EventCodec.createDecoder(
             sections.baseMicros(), reader -> traceIds[reader.readIndex(traceIds.length)]);
     List<Event> events = new ArrayList<>();
     while (metadata.remaining() > 0) {
-      events.add(codec.readNext(metadata, content));
+      Event event = codec.readNextOfTraces(metadata, content, traceFilter);
+      if (event != null) {
+        events.add(event);
+      }
     }
     return events;
   }
 
-  private Bytes decompressPayload(ByteBuffer payload, int length) {
+  private ByteReader decompressPayload(ByteBuffer payload, int length) {
     if (length > MAX_BYTES) {
       throw new FormatException(
           "payload of " + length + " bytes exceeds the limit of " + MAX_BYTES);
     }
     try {
-      byte[] compressed = new byte[payload.limit()];
-      payload.get(0, compressed);
-      return Bytes.wrap(Zstd.decompress(compressed, length));
+      return PayloadDecompressor.decompressFrame(payload, length);
     } catch (ZstdException e) {
       throw new FormatException(
           "payload of batch " + header.id() + " cannot be decompressed: " + e.getMessage(), e);

@@ -98,7 +98,7 @@ public final class BatchWriter {
     writeIndex(accesses, siteIndexes, access.site());
     writeIndex(accesses, traceIndexes, access.position().traceId());
     scratch.clear();
-    access.writeTail(scratch);
+    AccessView.writeTail(scratch, access);
     accesses.writeSection(scratch);
   }
 

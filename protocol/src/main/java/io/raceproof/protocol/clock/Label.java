@@ -6,6 +6,7 @@ import io.raceproof.protocol.codec.FormatException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step's causal position inside one trace.
@@ -19,22 +20,73 @@ public record Label(StepPath path, List<StepPath> unjoined, boolean inexact) {
   /** A label that lists this many branches is truncated: every later branch counts as unjoined. */
   public static final int MAX_UNJOINED_COUNT = 64;
 
+  /** The causal order of one step relative to another of its trace. */
+  public enum Order {
+    BEFORE,
+    AFTER,
+    CONCURRENT,
+    SAME_STEP
+  }
+
   public static Label of(int... steps) {
     return new Label(StepPath.of(steps), List.of(), false);
   }
 
   public static Label readFrom(ByteReader reader) {
     StepPath path = StepPath.readFrom(reader);
-    int countAndFlag = reader.readVarInt();
-    if (countAndFlag >> 1 > MAX_UNJOINED_COUNT) {
-      throw new FormatException(
-          (countAndFlag >> 1) + " unjoined branches exceed the limit of " + MAX_UNJOINED_COUNT);
-    }
+    int countAndFlag = readCountAndFlag(reader);
     List<StepPath> unjoined = new ArrayList<>();
     for (int index = 0; index < countAndFlag >> 1; index++) {
       unjoined.add(StepPath.readRelativeTo(reader, path));
     }
     return new Label(path, List.copyOf(unjoined), (countAndFlag & 1) != 0);
+  }
+
+  /** Accepts exactly what {@link #readFrom} does, without allocating. */
+  public static void skipEncoded(ByteReader reader) {
+    int depth = StepPath.skipSteps(reader);
+    for (int count = readCountAndFlag(reader) >> 1; count > 0; count--) {
+      StepPath.readSharedDepth(reader, depth);
+      StepPath.skipSteps(reader);
+    }
+  }
+
+  /** Returns the order of two encoded labels if they are steps of one task, and otherwise null. */
+  public static @Nullable Order compareInTask(ByteReader first, ByteReader second) {
+    int depth = first.readVarInt();
+    if (depth == 0 || depth != second.readVarInt()) {
+      return null;
+    }
+    for (int index = 1; index < depth; index++) {
+      if (first.readVarLong() != second.readVarLong()) {
+        return null;
+      }
+    }
+    int step = StepPath.readStep(first);
+    int otherStep = StepPath.readStep(second);
+    if (step == otherStep) {
+      return Order.SAME_STEP;
+    }
+    return step < otherStep ? Order.BEFORE : Order.AFTER;
+  }
+
+  private static int readCountAndFlag(ByteReader reader) {
+    int countAndFlag = reader.readVarInt();
+    if (countAndFlag >> 1 > MAX_UNJOINED_COUNT) {
+      throw new FormatException(
+          (countAndFlag >> 1) + " unjoined branches exceed the limit of " + MAX_UNJOINED_COUNT);
+    }
+    return countAndFlag;
+  }
+
+  public Order compareCausally(Label other) {
+    if (precedes(other)) {
+      return Order.BEFORE;
+    }
+    if (other.precedes(this)) {
+      return Order.AFTER;
+    }
+    return path.equals(other.path) ? Order.SAME_STEP : Order.CONCURRENT;
   }
 
   public void writeTo(ByteWriter writer) {

@@ -53,22 +53,36 @@ public final class StepPath implements Comparable<StepPath> {
 
   /** Reads what {@link #writeRelativeTo} wrote. */
   static StepPath readRelativeTo(ByteReader reader, StepPath base) {
+    return base.readSuffix(reader, readSharedDepth(reader, base.depth()));
+  }
+
+  static int readSharedDepth(ByteReader reader, int baseDepth) {
     int sharedDepth = reader.readByte();
-    if (sharedDepth > Math.min(base.depth(), MAX_SHARED_DEPTH)) {
+    if (sharedDepth > Math.min(baseDepth, MAX_SHARED_DEPTH)) {
       throw new FormatException(
-          "shared prefix of "
-              + sharedDepth
-              + " steps is invalid for a path of depth "
-              + base.depth());
+          "shared prefix of " + sharedDepth + " steps is invalid for a path of depth " + baseDepth);
     }
-    return base.readSuffix(reader, sharedDepth);
+    return sharedDepth;
+  }
+
+  /** Validates and skips a counted list of steps, and returns the count. */
+  static int skipSteps(ByteReader reader) {
+    int count = reader.readCount();
+    for (int index = 0; index < count; index++) {
+      readStep(reader);
+    }
+    return count;
+  }
+
+  static int readStep(ByteReader reader) {
+    int code = reader.readVarInt();
+    return code == 0 ? DETACHED_STEP : code - 1;
   }
 
   private StepPath readSuffix(ByteReader reader, int sharedDepth) {
     int[] extended = Arrays.copyOf(steps, sharedDepth + reader.readCount());
     for (int index = sharedDepth; index < extended.length; index++) {
-      int code = reader.readVarInt();
-      extended[index] = code == 0 ? DETACHED_STEP : code - 1;
+      extended[index] = readStep(reader);
     }
     return new StepPath(extended);
   }

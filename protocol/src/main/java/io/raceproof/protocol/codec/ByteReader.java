@@ -1,6 +1,8 @@
 package io.raceproof.protocol.codec;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,11 @@ import java.util.function.Supplier;
  * length in the input allocates more than the input's size. Not thread-safe.
  */
 public final class ByteReader {
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte[] array;
   private final int limit;
   private int position;
@@ -37,14 +44,18 @@ public final class ByteReader {
   }
 
   public int readInt() {
-    return ByteBuffer.wrap(array).getInt(skipBytes(Integer.BYTES));
+    return (int) INT_VIEW.get(array, skipBytes(Integer.BYTES));
   }
 
   public long readLong() {
-    return ByteBuffer.wrap(array).getLong(skipBytes(Long.BYTES));
+    return (long) LONG_VIEW.get(array, skipBytes(Long.BYTES));
   }
 
   public long readVarLong() {
+    return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarLong();
+  }
+
+  private long readMultiByteVarLong() {
     long value = 0;
     int offset = position;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
@@ -131,6 +142,11 @@ public final class ByteReader {
     requireRemaining(count);
     position += count;
     return position - count;
+  }
+
+  /** Returns the backing array, to which {@link #position()} refers. */
+  public byte[] array() {
+    return array;
   }
 
   public int position() {

@@ -1,6 +1,5 @@
 package io.raceproof.protocol.codec;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -25,13 +24,13 @@ public final class ByteWriter {
 
   public void writeInt(int value) {
     ensureCapacity(Integer.BYTES);
-    ByteBuffer.wrap(array).putInt(length, value);
+    ByteReader.INT_VIEW.set(array, length, value);
     length += Integer.BYTES;
   }
 
   public void writeLong(long value) {
     ensureCapacity(Long.BYTES);
-    ByteBuffer.wrap(array).putLong(length, value);
+    ByteReader.LONG_VIEW.set(array, length, value);
     length += Long.BYTES;
   }
 

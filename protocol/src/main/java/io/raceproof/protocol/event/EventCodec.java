@@ -4,8 +4,10 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Dictionary;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a sequence of events. Origins, sites and store names are written once and then
@@ -17,6 +19,9 @@ public final class EventCodec {
   private static final Protocol[] PROTOCOLS = Protocol.values();
   private static final Completion[] COMPLETIONS = Completion.values();
   private static final AccessType[] ACCESS_TYPES = AccessType.values();
+
+  private record Head(
+      EventKind kind, Origin origin, Site site, Position position, TaskState task) {}
 
   private final Dictionary<Origin> origins =
       new Dictionary<>(EventCodec::writeOrigin, EventCodec::readOrigin);
@@ -112,12 +117,58 @@ public final class EventCodec {
   }
 
   public Event readNext(ByteReader metadata, ByteReader content) {
-    return new Event(
+    return readBody(readHead(metadata), metadata, content);
+  }
+
+  /**
+   * Reads the next event if {@code traceFilter} accepts its trace id, and otherwise skips it and
+   * returns null.
+   */
+  public @Nullable Event readNextOfTraces(
+      ByteReader metadata, ByteReader content, LongPredicate traceFilter) {
+    Head head = readHead(metadata);
+    if (traceFilter.test(head.position.traceId())) {
+      return readBody(head, metadata, content);
+    }
+    skipBody(metadata, content);
+    return null;
+  }
+
+  private Head readHead(ByteReader metadata) {
+    return new Head(
         metadata.readEnum(KINDS),
         origins.readValue(metadata),
         sites.readValue(metadata),
         readPosition(metadata),
-        taskStates.readValue(metadata),
+        taskStates.readValue(metadata));
+  }
+
+  /** Consumes what {@link #readBody} does. */
+  private void skipBody(ByteReader metadata, ByteReader content) {
+    metadata.readEnum(PROTOCOLS);
+    names.readValue(metadata);
+    metadata.readEnum(COMPLETIONS);
+    int accessCount = metadata.readCount();
+    for (int count = accessCount; count > 0; count--) {
+      names.readValue(metadata);
+      metadata.readEnum(ACCESS_TYPES);
+      ValueSummary.readFrom(metadata);
+      ValueSummary.readFrom(metadata);
+    }
+    metadata.skipBytes(metadata.readCount() * 2 * Long.BYTES);
+    // The request, the response, the seed hints, and each access's key and field.
+    for (int count = 3 + 2 * accessCount; count > 0; count--) {
+      content.skipBytes(content.readVarInt());
+    }
+  }
+
+  private Event readBody(Head head, ByteReader metadata, ByteReader content) {
+    return new Event(
+        head.kind,
+        head.origin,
+        head.site,
+        head.position,
+        head.task,
         new Operation(
             metadata.readEnum(PROTOCOLS),
             names.readValue(metadata),

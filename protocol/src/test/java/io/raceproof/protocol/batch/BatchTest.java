@@ -110,6 +110,7 @@ class BatchTest {
           ByteBuffer.wrap(bytes).putInt(Batch.CHECKSUM_OFFSET, Batch.computeChecksum(bytes));
           Batch batch = Batch.decode(Bytes.wrap(bytes));
           batch.readAccesses(access -> {});
+          batch.findEvents(id -> false);
           batch.decodeEvents();
         });
   }
@@ -123,11 +124,29 @@ class BatchTest {
   }
 
   @Test
+  void findsTheEventsOfEachTraceAndMessage() {
+    Batch batch = Batch.decode(writeSample(new BatchWriter()));
+    for (Event event : EVENTS) {
+      long traceId = event.position().traceId();
+      assertThat(batch.findEvents(id -> id == traceId))
+          .hasSizeLessThan(EVENTS.size())
+          .isEqualTo(
+              EVENTS.stream().filter(other -> other.position().traceId() == traceId).toList());
+      event
+          .messages()
+          .forEach(
+              link -> assertThat(batch.findEvents(id -> id == link.messageId())).contains(event));
+    }
+  }
+
+  @Test
   void shuffledAccessRoundTrips() {
     for (AccessRecord access : listAccesses()) {
       ByteWriter writer = new ByteWriter(64);
-      access.writeTo(writer);
-      assertThat(AccessRecord.readFrom(new ByteReader(writer.toBytes()))).isEqualTo(access);
+      AccessView.of(access).writeTo(writer);
+      AccessView view = new AccessView();
+      view.readFrom(new ByteReader(writer.toBytes()));
+      assertThat(view.toRecord()).isEqualTo(access);
     }
   }
 

@@ -1,0 +1,107 @@
+package io.raceproof.analysis.shard;
+
+import static io.raceproof.analysis.shard.AccessLog.NONE;
+
+import io.raceproof.analysis.shard.AccessLog.Link;
+import io.raceproof.analysis.shard.AccessLog.Mark;
+import io.raceproof.protocol.codec.Hashing;
+
+/**
+ * Links each new log entry to the previous access, the previous write and its trace's previous
+ * access on its key. That takes one hash probe: a trace's accesses are found by walking the key's
+ * list back to the trace's start. Only a key on which that walk gets long is indexed by trace. Not
+ * thread-safe.
+ */
+final class AccessLinker {
+  private static final int MAX_WALK_COUNT = 24;
+
+  /** The entries whose cache misses overlap. */
+  private static final int GROUP_SIZE = 256;
+
+  private final AccessLog log;
+  private final ListHeads keyHeads;
+  private final ListHeads traceHeads;
+  private final long[] listIds = new long[GROUP_SIZE];
+  private final long[] repeatedIndexes = new long[GROUP_SIZE];
+  private final long[] previousIndexes = new long[GROUP_SIZE];
+  private long nextIndex;
+
+  AccessLinker(AccessLog log) {
+    this.log = log;
+    keyHeads = new ListHeads(log);
+    traceHeads = new ListHeads(log);
+  }
+
+  /** Links the entries that were appended since the previous call. */
+  void linkNewEntries() {
+    while (nextIndex < log.getNextIndex()) {
+      linkGroup((int) Math.min(GROUP_SIZE, log.getNextIndex() - nextIndex));
+    }
+  }
+
+  long getBytes() {
+    return keyHeads.getBytes() + traceHeads.getBytes();
+  }
+
+  private void linkGroup(int count) {
+    for (int offset = 0; offset < count; offset++) {
+      listIds[offset] = Hashing.mixBits(log.getKeyHash(nextIndex + offset));
+    }
+    keyHeads.prefetchSlots(listIds, count);
+    int repeatedCount = 0;
+    for (int offset = 0; offset < count; offset++, nextIndex++) {
+      long previousIndex = keyHeads.replaceHead(listIds[offset], nextIndex);
+      if (previousIndex != NONE) {
+        repeatedIndexes[repeatedCount] = nextIndex;
+        previousIndexes[repeatedCount++] = previousIndex;
+      }
+    }
+    log.prefetchLinks(previousIndexes, repeatedCount);
+    for (int offset = 0; offset < repeatedCount; offset++) {
+      linkEntry(repeatedIndexes[offset], previousIndexes[offset]);
+    }
+  }
+
+  private void linkEntry(long index, long previousIndex) {
+    log.setLink(index, Link.PREVIOUS_ON_KEY, previousIndex);
+    long writeIndex =
+        log.isWrite(previousIndex)
+            ? previousIndex
+            : log.getLink(previousIndex, Link.PREVIOUS_WRITE);
+    log.setLink(index, Link.PREVIOUS_WRITE, writeIndex);
+    if (writeIndex != NONE && log.isWrite(index)) {
+      log.setLink(writeIndex, Link.NEXT_WRITE, index);
+    }
+    long neighborIndex = findPreviousInTrace(index, previousIndex);
+    if (neighborIndex != NONE) {
+      log.setLink(index, Link.PREVIOUS_IN_TRACE, neighborIndex);
+      log.setLink(neighborIndex, Link.NEXT_IN_TRACE, index);
+    }
+  }
+
+  private long findPreviousInTrace(long index, long previousIndex) {
+    long traceId = log.getTraceId(index);
+    long traceStartMicros = log.getTraceStartMicros(index);
+    long olderIndex = previousIndex;
+    for (int count = 0; log.reachesTime(olderIndex, traceStartMicros); count++) {
+      if (log.getTraceId(olderIndex) == traceId) {
+        return olderIndex;
+      }
+      if (count == MAX_WALK_COUNT) {
+        log.markKeyEntries(
+            previousIndex,
+            Mark.INDEXED_BY_TRACE,
+            entry -> traceHeads.replaceHead(getTraceListId(entry), entry));
+      }
+      if (log.hasMark(olderIndex, Mark.INDEXED_BY_TRACE)) {
+        return traceHeads.getHead(getTraceListId(index));
+      }
+      olderIndex = log.getLink(olderIndex, Link.PREVIOUS_ON_KEY);
+    }
+    return NONE;
+  }
+
+  private long getTraceListId(long index) {
+    return Hashing.combineHashes(log.getKeyHash(index), log.getTraceId(index));
+  }
+}

@@ -1,0 +1,70 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.AccessType;
+
+/**
+ * What the accesses of one type at one site share. It repeats the fields that every access needs,
+ * since each further object would cost a cache miss. Not thread-safe.
+ */
+final class SiteOperation {
+  /** A path's example is replaced about once per second. */
+  private static final int EXAMPLE_PERIOD_SHIFT = 20;
+
+  final long id;
+  final AccessSite site;
+  final AccessType type;
+  final SiteProfile profile;
+  final long patternId;
+  final long stepHash;
+
+  /** As {@link #stepHash}, but equal under all endpoints. */
+  final long codeStepHash;
+
+  /** The locks held, and in bit 0 whether the site is detached. */
+  final long taskDigest;
+
+  /** Whether no further access can change the usage of the site's pattern. */
+  boolean usageFinal;
+
+  private long examplePathId;
+  private int examplePeriod;
+
+  SiteOperation(AccessSite site, AccessType type, SiteProfile profile) {
+    this.site = site;
+    this.type = type;
+    this.profile = profile;
+    id = computeId(site, type);
+    patternId = site.patternId();
+    taskDigest = digestTask(site);
+    stepHash = Hashing.combineHashes(site.siteId(), type.name().hashCode());
+    codeStepHash = Hashing.combineHashes(site.codeId(), type.name().hashCode());
+  }
+
+  /** Returns a 64-bit hash that stands for the operation, as ids do everywhere in analysis. */
+  @SuppressWarnings("EnumOrdinal")
+  static long computeId(AccessSite site, AccessType type) {
+    return Hashing.combineHashes(
+        Hashing.combineHashes(site.siteId(), site.patternId()),
+        (digestTask(site) << 8) + type.ordinal() * 2L + (site.derivedValues() ? 1 : 0));
+  }
+
+  boolean isDetached() {
+    return (taskDigest & 1) != 0;
+  }
+
+  /** Records a trace whose path on its key started with this operation. */
+  void recordPath(long pathId, long traceId, long endMicros) {
+    int period = (int) (endMicros >> EXAMPLE_PERIOD_SHIFT);
+    if (pathId != examplePathId || period != examplePeriod) {
+      examplePathId = pathId;
+      examplePeriod = period;
+      profile.recordPath(pathId, traceId, endMicros);
+    }
+  }
+
+  private static long digestTask(AccessSite site) {
+    return site.lockDigest() * 2L + (site.detached() ? 1 : 0);
+  }
+}

@@ -1,0 +1,185 @@
+package io.raceproof.protocol.batch;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
+
+/**
+ * A reusable view of one encoded {@link AccessRecord}. It validates the whole access but leaves its
+ * label encoded, and is valid until its next read. Not thread-safe.
+ *
+ * <pre>
+ * access = key hash (int64), site, trace id (int64), start time (int64), tail
+ * tail   = flags, field hash (int32, optional), label, time since the trace's start, duration,
+ *          value before, value after (optional)
+ * </pre>
+ */
+public final class AccessView {
+  private static final AccessType[] TYPES = AccessType.values();
+  private static final AccessSite NO_SITE = new AccessSite(0, 0, 0, 0, false, false);
+  private static final int TYPE_MASK = 0x0f;
+  private static final int FIELD_FLAG = 0x10;
+  private static final int UNCHANGED_FLAG = 0x20;
+  private static final int INDETERMINATE_FLAG = 0x40;
+
+  private byte[] array = Bytes.EMPTY.unwrap();
+  private AccessSite site = NO_SITE;
+  private ValueSummary before = ValueSummary.UNKNOWN;
+  private ValueSummary after = ValueSummary.UNKNOWN;
+  private long keyHash;
+  private long traceId;
+  private long traceStartMicros;
+  private long startMicros;
+  private long endMicros;
+  private int flags;
+  private int fieldHash;
+  private int tailOffset;
+  private int tailLength;
+  private int labelOffset;
+  private int labelLength;
+
+  public static AccessView of(AccessRecord access) {
+    ByteWriter tail = new ByteWriter(64);
+    writeTail(tail, access);
+    AccessView view = new AccessView();
+    view.setHead(
+        access.keyHash(),
+        access.site(),
+        access.position().traceId(),
+        access.position().startMicros());
+    view.readTail(new ByteReader(tail.toBytes()));
+    return view;
+  }
+
+  /** Reads what {@link #writeTo} wrote, or throws {@link FormatException}. */
+  public void readFrom(ByteReader reader) {
+    setHead(
+        reader.readLong(),
+        AccessSite.readFrom(reader, Batch.FORMAT_VERSION),
+        reader.readLong(),
+        reader.readLong());
+    readTail(reader);
+  }
+
+  /** Writes the self-contained form that collectors exchange. */
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(keyHash);
+    site.writeTo(writer);
+    writer.writeLong(traceId);
+    writer.writeLong(startMicros);
+    writer.writeRaw(array, tailOffset, tailLength);
+  }
+
+  /** Writes what {@link Label#writeTo} would. */
+  public void writeLabel(ByteWriter writer) {
+    writer.writeRaw(array, labelOffset, labelLength);
+  }
+
+  public AccessRecord toRecord() {
+    Label label = Label.readFrom(new ByteReader(array, labelOffset, labelLength));
+    return new AccessRecord(
+        keyHash,
+        fieldHash,
+        site,
+        getType(),
+        new Position(traceId, label, traceStartMicros, startMicros, endMicros),
+        before,
+        after,
+        isIndeterminate());
+  }
+
+  public long getKeyHash() {
+    return keyHash;
+  }
+
+  public int getFieldHash() {
+    return fieldHash;
+  }
+
+  public AccessSite getSite() {
+    return site;
+  }
+
+  public AccessType getType() {
+    return TYPES[flags & TYPE_MASK];
+  }
+
+  public long getTraceId() {
+    return traceId;
+  }
+
+  public long getTraceStartMicros() {
+    return traceStartMicros;
+  }
+
+  public long getStartMicros() {
+    return startMicros;
+  }
+
+  public long getEndMicros() {
+    return endMicros;
+  }
+
+  public ValueSummary getBefore() {
+    return before;
+  }
+
+  public ValueSummary getAfter() {
+    return after;
+  }
+
+  public boolean isIndeterminate() {
+    return (flags & INDETERMINATE_FLAG) != 0;
+  }
+
+  void setHead(long newKeyHash, AccessSite newSite, long newTraceId, long newStartMicros) {
+    keyHash = newKeyHash;
+    site = newSite;
+    traceId = newTraceId;
+    startMicros = newStartMicros;
+  }
+
+  void readTail(ByteReader reader) {
+    array = reader.array();
+    tailOffset = reader.position();
+    flags = reader.readByte();
+    if ((flags & TYPE_MASK) >= TYPES.length) {
+      throw new FormatException("unknown AccessType code " + (flags & TYPE_MASK));
+    }
+    fieldHash = (flags & FIELD_FLAG) != 0 ? reader.readInt() : 0;
+    labelOffset = reader.position();
+    Label.skipEncoded(reader);
+    labelLength = reader.position() - labelOffset;
+    traceStartMicros = startMicros - reader.readSignedVarLong();
+    endMicros = startMicros + reader.readSignedVarLong();
+    before = ValueSummary.readFrom(reader);
+    after = (flags & UNCHANGED_FLAG) != 0 ? before : ValueSummary.readFrom(reader);
+    tailLength = reader.position() - tailOffset;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  static void writeTail(ByteWriter writer, AccessRecord access) {
+    boolean unchanged = access.after().equals(access.before());
+    writer.writeByte(
+        access.type().ordinal()
+            | (access.fieldHash() != 0 ? FIELD_FLAG : 0)
+            | (unchanged ? UNCHANGED_FLAG : 0)
+            | (access.indeterminate() ? INDETERMINATE_FLAG : 0));
+    if (access.fieldHash() != 0) {
+      writer.writeInt(access.fieldHash());
+    }
+    Position position = access.position();
+    position.label().writeTo(writer);
+    writer.writeSignedVarLong(position.startMicros() - position.traceStartMicros());
+    writer.writeSignedVarLong(position.endMicros() - position.startMicros());
+    access.before().writeTo(writer);
+    if (!unchanged) {
+      access.after().writeTo(writer);
+    }
+  }
+}
