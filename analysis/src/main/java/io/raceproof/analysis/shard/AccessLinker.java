@@ -13,7 +13,7 @@ import io.raceproof.protocol.codec.Hashing;
  * thread-safe.
  */
 final class AccessLinker {
-  private static final int MAX_WALK_COUNT = 24;
+  private static final int MAX_WALK_COUNT = 16;
 
   /** The entries whose cache misses overlap. */
   private static final int GROUP_SIZE = 256;
@@ -57,9 +57,22 @@ final class AccessLinker {
       }
     }
     log.prefetchLinks(previousIndexes, repeatedCount);
+    prefetchTraceHeads(repeatedCount);
     for (int offset = 0; offset < repeatedCount; offset++) {
       linkEntry(repeatedIndexes[offset], previousIndexes[offset]);
     }
+  }
+
+  private void prefetchTraceHeads(int repeatedCount) {
+    int count = 0;
+    for (int offset = 0; offset < repeatedCount; offset++) {
+      long index = repeatedIndexes[offset];
+      if (log.reachesTime(previousIndexes[offset], log.getTraceStartMicros(index))
+          && log.getTraceId(previousIndexes[offset]) != log.getTraceId(index)) {
+        listIds[count++] = getTraceListId(index);
+      }
+    }
+    traceHeads.prefetchSlots(listIds, count);
   }
 
   private void linkEntry(long index, long previousIndex) {

@@ -149,7 +149,8 @@ public final class IngestCommand implements Callable<Integer> {
         Traffic.createCycles(benchOptions.getSeed(), emitterCount, emitterCount * emitterRate);
     boolean local = collectorAddresses.isEmpty();
     RaceproofResult raceproof;
-    try (JavaProcesses processes = createProcesses()) {
+    try (JavaProcesses processes =
+        createProcesses(Installation.getCurrent().getNodeOptionsArgument())) {
       RaceproofCluster cluster =
           local
               ? RaceproofCluster.startNodes(processes, serverCount, basePort)
@@ -215,7 +216,7 @@ public final class IngestCommand implements Callable<Integer> {
   private LoadRun.Measurement measureKafka(List<BatchCycle> cycles)
       throws IOException, InterruptedException {
     System.err.println("bench: measuring Kafka");
-    try (JavaProcesses processes = createProcesses()) {
+    try (JavaProcesses processes = createProcesses("-XX:+ExitOnOutOfMemoryError")) {
       KafkaCluster cluster =
           KafkaCluster.startNodes(processes, serverCount, basePort, kafkaOptions);
       return createRun(cluster).sendLoad(cycles, cluster.getBrokerProcesses(), () -> {});
@@ -228,10 +229,9 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   /** Both systems get the same heap and the JVM's default garbage collector. */
-  private JavaProcesses createProcesses() throws IOException {
+  private JavaProcesses createProcesses(String defaultOption) throws IOException {
     List<String> options =
-        new ArrayList<>(
-            List.of("-XX:MaxRAMPercentage=" + 60.0 / serverCount, "-XX:+ExitOnOutOfMemoryError"));
+        new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + 60.0 / serverCount, defaultOption));
 
     options.addAll(jvmOptions);
     return new JavaProcesses(dataDirectory, options);

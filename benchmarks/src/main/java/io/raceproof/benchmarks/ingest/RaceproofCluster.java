@@ -76,7 +76,6 @@ final class RaceproofCluster implements BatchTarget {
               id,
               serverDirectory + "/raceproof-server.jar:" + serverDirectory + "/lib/*",
               List.of(
-                  "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                   "io.raceproof.server.cli.Main",
                   "node",
                   "--id=" + id,

@@ -10,7 +10,6 @@ import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -103,7 +102,7 @@ final class CandidateAssembly {
    *
    * @param view the windows as they were before the last round of lookups began
    */
-  @Nullable Candidate findCandidate(WindowView view, List<PatternUsage> patternUsages) {
+  @Nullable Candidate findCandidate(WindowView view, LookupResult lastResult) {
     List<Trace> traces = new ArrayList<>(closure.listRequiredTraces());
     List<Completeness> parts =
         new ArrayList<>(List.of(TraceCompleteness.judgeWitness(offer.witness(), view, traces)));
@@ -143,10 +142,7 @@ final class CandidateAssembly {
         TraceCompleteness.listPatternIds(
             traces.stream().flatMap(trace -> trace.events().stream()).toList());
     return new Candidate(
-        offer.witness(),
-        traces,
-        List.copyOf(missing),
-        patternUsages.stream().filter(usage -> patternIds.contains(usage.patternId())).toList());
+        offer.witness(), traces, List.copyOf(missing), lastResult.mergeUsages(patternIds));
   }
 
   private Completeness judgeTrace(Trace trace, WindowView view) {

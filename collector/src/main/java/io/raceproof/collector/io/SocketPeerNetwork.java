@@ -74,13 +74,19 @@ public final class SocketPeerNetwork implements PeerNetwork {
     }
   }
 
-  /** The progress message that ends each tick flushes these, so a peer gets one write per tick. */
-  private static boolean canDeferFlush(PeerMessage message) {
-    return message instanceof PeerMessage.CopyRequest
-        || message instanceof PeerMessage.ShuffleRequest
+  /**
+   * The progress message that ends each tick flushes these, so a peer gets one write per tick. A
+   * reply still arrives before the next tick of its receiver, which is when it is used.
+   */
+  private static boolean waitsForTick(PeerMessage message) {
+    return message instanceof PeerMessage.ShuffleRequest
         || message instanceof PeerMessage.ShuffleReply
         || message instanceof PeerMessage.CoverageRequest
-        || message instanceof PeerMessage.CoverageReply
+        || message instanceof PeerMessage.CoverageReply;
+  }
+
+  private static boolean canDeferFlush(PeerMessage message) {
+    return message instanceof PeerMessage.CopyRequest
         || message instanceof PeerMessage.LookupRequest
         || message instanceof PeerMessage.LookupReply;
   }
@@ -153,6 +159,9 @@ public final class SocketPeerNetwork implements PeerNetwork {
       }
       head.clear();
       writeFrame(connected, PeerCodec.writeMessage(head, message));
+      if (waitsForTick(message)) {
+        return;
+      }
       if (!canDeferFlush(message)) {
         connected.flush();
       } else if (!flushScheduled) {

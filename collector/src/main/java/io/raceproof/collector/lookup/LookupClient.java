@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -101,12 +100,10 @@ public final class LookupClient {
       return;
     }
     List<Event> events = new ArrayList<>();
-    Map<Long, PatternUsage> usages = new TreeMap<>();
+    List<PatternUsage> usages = new ArrayList<>();
     for (PeerMessage.LookupReply reply : lookup.replies.values()) {
       events.addAll(reply.events());
-      reply
-          .patternUsages()
-          .forEach(usage -> usages.merge(usage.patternId(), usage, PatternUsage::merge));
+      usages.addAll(reply.patternUsages());
     }
     List<MissingEvidence> missing =
         unread.stream()
@@ -119,6 +116,6 @@ public final class LookupClient {
                         id.sequence(),
                         "a batch has no readable copy, or lies past the size limit of a trace"))
             .toList();
-    lookup.onResult.accept(new LookupResult(events, missing, List.copyOf(usages.values())));
+    lookup.onResult.accept(new LookupResult(events, missing, usages));
   }
 }

@@ -33,13 +33,16 @@ public record Installation(Path root, Path stateDirectory) {
     return new ConfigurationSource(file, getLocalCatalog());
   }
 
+  /** Returns the JVM argument that stands for the default options of a node. */
+  public String getNodeOptionsArgument() {
+    return "@" + root.resolve("bin/lib/node-jvm.options");
+  }
+
   /** Returns the command that starts this program in a new JVM, without its arguments. */
   List<String> createJavaCommand(List<String> jvmOptions) {
     List<String> command = new ArrayList<>();
     command.add(JdkTools.getPath("java"));
-    command.addAll(
-        List.of(
-            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-XX:+ExitOnOutOfMemoryError"));
+    command.add(getNodeOptionsArgument());
     command.addAll(jvmOptions);
     String userOptions = System.getenv().getOrDefault("RACEPROOF_JAVA_OPTS", "");
     if (userOptions.matches(".*\\+Use\\w+GC\\b.*")) {
