@@ -24,6 +24,9 @@ public final class EmitterSession {
   private static final long MAX_HANDSHAKE_MICROS = 16_000_000;
   private static final long MAX_PROBE_INTERVAL_MICROS = 8_000_000;
   private static final long MAX_RETRY_MICROS = 10_000_000;
+  private static final long OVERLOAD_HOLD_MICROS = 10_000_000;
+  private static final int OVERLOAD_TIMEOUT_FACTOR = 3;
+  private static final int TIMEOUTS_PER_INCREASE = 3;
 
   /**
    * Traffic is light if this many of its batches, one window deadline's worth, fit into the spare
@@ -53,12 +56,15 @@ public final class EmitterSession {
   private boolean closing;
   private boolean lastSealIssued;
   private int failureCount;
+  private int timeoutCount;
+  private long lastTickMicros;
   private long startMicros;
   private long stateDeadlineMicros;
   private long nextBatchMicros;
   private long nextProbeMicros;
   private long probeIntervalMicros = TICK_MICROS;
   private long pausedUntilMicros;
+  private long overloadedUntilMicros;
 
   public EmitterSession(
       EmitterSettings settings, String token, HybridClock clock, Transport transport) {
@@ -95,9 +101,11 @@ public final class EmitterSession {
 
   public void runTick() {
     long now = clock.readLocalMicros();
+    extendTimeoutsAfterStall(now);
     if (state == State.READY
         ? outbox.measureWaitMicros(now) > getAckTimeoutMicros()
         : state != State.DISCONNECTED && now >= stateDeadlineMicros) {
+      timeoutCount++;
       handleDisconnect();
     }
     if (state == State.DISCONNECTED && now >= stateDeadlineMicros) {
@@ -128,7 +136,8 @@ public final class EmitterSession {
   public void handleFrame(Frame frame, long receivedLocalMicros) {
     if (frame instanceof Frame.Ack ack) {
       failureCount = 0;
-      outbox.acknowledgeBatch(ack.sequence());
+      timeoutCount = 0;
+      outbox.acknowledgeBatch(ack.sequence(), receivedLocalMicros);
     } else if (frame instanceof Frame.ClockReply reply) {
       applyClockReply(reply, receivedLocalMicros);
     } else if (frame instanceof Frame.Welcome welcome) {
@@ -140,12 +149,14 @@ public final class EmitterSession {
               .toList();
     } else if (frame instanceof Frame.Refused refused) {
       outbox.requeueRefusedBatch(refused.sequence());
+      overloadedUntilMicros = receivedLocalMicros + OVERLOAD_HOLD_MICROS;
       pausedUntilMicros =
           receivedLocalMicros
               + Math.max(
                   TICK_MICROS, Math.min(MAX_RETRY_MICROS, refused.retryAfterMillis() * 1000));
     } else if (frame instanceof Frame.Sampling sampling) {
       buffer.setSampling(sampling);
+      overloadedUntilMicros = receivedLocalMicros + OVERLOAD_HOLD_MICROS;
     } else {
       handleDisconnect();
     }
@@ -166,6 +177,19 @@ public final class EmitterSession {
                 : random.nextLong(BATCH_INTERVAL_MICROS, 3 * BATCH_INTERVAL_MICROS));
   }
 
+  /**
+   * Time in which this thread had no CPU says nothing about the collector, and a failover would
+   * cost another TLS handshake.
+   */
+  private void extendTimeoutsAfterStall(long now) {
+    long stallMicros = now - lastTickMicros - BATCH_INTERVAL_MICROS;
+    lastTickMicros = now;
+    if (stallMicros > 0 && state != State.DISCONNECTED) {
+      stateDeadlineMicros += stallMicros;
+      outbox.excludeFromWait(stallMicros, now);
+    }
+  }
+
   private void connectToNextCollector(long now) {
     // A random first choice spreads a failed collector's emitters; the later ones reach every
     // address.
@@ -179,17 +203,24 @@ public final class EmitterSession {
     stateDeadlineMicros =
         now
             + Math.min(
-                MAX_HANDSHAKE_MICROS, FAILOVER_MICROS * (clockSynchronized ? 1 : 1 + failureCount));
+                MAX_HANDSHAKE_MICROS,
+                FAILOVER_MICROS
+                    * (1
+                        + (clockSynchronized
+                            ? Math.min(1, timeoutCount / TIMEOUTS_PER_INCREASE)
+                            : failureCount)));
     transport.openConnection(address);
     sendProbe();
   }
 
   /**
-   * Grows once every collector has failed in turn, so that a uniformly slow cluster still makes
-   * progress.
+   * Grows under overload, which resent batches would add to, and after consecutive timeouts, so
+   * that a uniformly slow cluster still makes progress.
    */
   private long getAckTimeoutMicros() {
-    return FAILOVER_MICROS * Math.min(4, 1 + failureCount / addresses.size());
+    int factor = clock.readLocalMicros() < overloadedUntilMicros ? OVERLOAD_TIMEOUT_FACTOR : 1;
+    return FAILOVER_MICROS
+        * Math.min(4, factor + timeoutCount / Math.min(TIMEOUTS_PER_INCREASE, addresses.size()));
   }
 
   private void sendProbe() {

@@ -71,7 +71,10 @@ public final class EventBuffer {
   }
 
   private boolean isSampledOut(long startMicros, long endMicros) {
-    return !sampling.keeps(startMicros) && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
+    // A gap that reached into the next slice would make its first window incomplete.
+    return !sampling.keeps(startMicros)
+        && !sampling.keeps(endMicros)
+        && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
   }
 
   private void dropEvent(Gap.Cause cause, DeferredEvent dropped) {

@@ -14,10 +14,13 @@ final class Outbox {
   private static final int MAX_WINDOW_BYTES = 2 << 20;
 
   /**
-   * A refusal halves the window and a failover resets it, so that resending adds little to an
-   * overload.
+   * A refusal or a slow acknowledgement halves the window and a failover resets it, so that
+   * resending adds little to an overload.
    */
   private static final int MIN_WINDOW_BYTES = 32 << 10;
+
+  /** A slower acknowledgement shows that batches queue where the collector cannot refuse them. */
+  private static final long SLOW_ACK_MICROS = 2_500_000;
 
   /** The default window deadline. An older batch is already late, so newer ones go first. */
   private static final long LATE_MICROS = 15_000_000;
@@ -55,11 +58,14 @@ final class Outbox {
     return next.getValue().batch;
   }
 
-  void acknowledgeBatch(long sequence) {
+  void acknowledgeBatch(long sequence, long nowMicros) {
     Entry entry = inFlight.remove(sequence);
     if (entry != null) {
       acknowledgedEventCount += entry.eventCount;
-      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + entry.batch.length());
+      windowBytes =
+          nowMicros - entry.sentMicros > SLOW_ACK_MICROS
+              ? Math.max(MIN_WINDOW_BYTES, windowBytes / 2)
+              : Math.min(MAX_WINDOW_BYTES, windowBytes + entry.batch.length());
       storedBytes -= entry.batch.length() + BATCH_OVERHEAD_BYTES;
     }
   }
@@ -77,6 +83,13 @@ final class Outbox {
     windowBytes = MIN_WINDOW_BYTES;
     unsent.putAll(inFlight);
     inFlight.clear();
+  }
+
+  void excludeFromWait(long durationMicros, long nowMicros) {
+    inFlight
+        .values()
+        .forEach(
+            entry -> entry.sentMicros = Math.min(nowMicros, entry.sentMicros + durationMicros));
   }
 
   /** Returns how long the oldest sent batch has waited for an answer, or 0. */

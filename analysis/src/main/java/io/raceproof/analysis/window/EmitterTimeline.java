@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class EmitterTimeline {
   private static final int MAX_UNWATCHED_COUNT = 32;
 
+  /** Covers one batch interval after the last seal, and the error of the emitter's clock. */
+  private static final long DEATH_MARGIN_MICROS = 300_000;
+
   /** The events without any access after which a service counts as stateless. */
   private static final int MIN_STATELESS_EVENT_COUNT = 100;
 
@@ -136,7 +139,7 @@ final class EmitterTimeline {
         || getSealedThroughMicros() > retirement.atMicros() + Windows.LENGTH_MICROS) {
       return Long.MAX_VALUE;
     }
-    return Math.max(retirement.atMicros(), getSealedThroughMicros() + Windows.LENGTH_MICROS);
+    return Math.max(retirement.atMicros(), getSealedThroughMicros()) + DEATH_MARGIN_MICROS;
   }
 
   List<WindowDefect> listDefects(long fromMicros, boolean replaying) {

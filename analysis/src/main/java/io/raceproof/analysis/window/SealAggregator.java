@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -152,6 +153,20 @@ public final class SealAggregator {
   public List<EmitterRegistration> listUnsealed(long micros) {
     return listUnretired(
         timeline -> !timeline.hasShutDown() && timeline.getSealedThroughMicros() < micros);
+  }
+
+  /** Returns the emitter unless it is unknown, retired or shut down. */
+  public Optional<EmitterRegistration> findRunningEmitter(long emitterId) {
+    return Optional.ofNullable(timelines.get(emitterId))
+        .filter(timeline -> !timeline.hasShutDown())
+        .map(EmitterTimeline::findRosterEntry)
+        .filter(entry -> entry.retirement() == null)
+        .map(RosterEntry::registration);
+  }
+
+  public boolean hasSealed(long emitterId, long micros) {
+    EmitterTimeline timeline = timelines.get(emitterId);
+    return timeline != null && timeline.getSealedThroughMicros() > micros;
   }
 
   /** Returns the patterns that receipts revealed and the roster lacks. */

@@ -1,7 +1,5 @@
 package io.raceproof.collector.ingest;
 
-import io.raceproof.analysis.window.Windows;
-import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
@@ -9,42 +7,46 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.protocol.batch.BatchHeader;
-import io.raceproof.protocol.batch.BatchId;
-import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when batches are refused and when the fleet samples. Recording pauses when most
- * collectors keep refusing and emitters fall behind. Once their backlogs are stored, it resumes
- * everywhere at the same second for at least one slice, so the recorded share of time adapts to the
- * capacity. Confined to the collector's thread.
+ * Decides when batches are refused. Under contention the oldest batches that are not yet late go
+ * first, because one starved emitter would make every window incomplete. Confined to the
+ * collector's thread.
  */
 public final class Admission {
   private static final long MAX_SHUFFLE_LAG_MICROS = 2_000_000;
   private static final long OVERLOAD_HOLD_MICROS = 2_500_000;
-  private static final long SAMPLE_AFTER_MICROS = 5_000_000;
-  private static final long BACKLOG_MICROS = 1_000_000;
-  private static final long SAMPLING_LEASE_MICROS = 1_300_000;
-  private static final long SLICE_MICROS = 10_000_000;
+  private static final long MAX_TICK_MICROS = 150_000;
+  private static final long MAX_THREAD_DELAY_MICROS = 1_000_000;
 
-  /** One slice of this many is recorded even if the overload never ends. */
-  private static final int MAX_SAMPLING_PERIOD = 16;
+  /**
+   * A batch this much newer than the most urgent refused one gets the smallest share of the queue.
+   */
+  private static final double MAX_LEAD_MICROS = 300_000;
+
+  private static final double MIN_ALLOWED_SHARE = 0.15;
+
+  /** How long after its retry delay a refused batch keeps its priority. */
+  private static final long PRIORITY_HOLD_MICROS = 150_000;
+
+  private static final long LATE_RANK_OFFSET = 1L << 60;
 
   private final StorageQueue storage;
   private final Peers peers;
   private final BatchLog log;
   private final Replicator replicator;
   private final Scheduler scheduler;
+  private final SamplingPolicy sampling;
+  private long lastTickMicros;
+  private long lastTickDelayMicros;
+  private long threadDelayMicros;
   private long shuffleLagMicros;
   private long overloadedUntilMicros;
   private long overloadedSinceMicros;
-  private long queueFullUntilMicros;
-  private long laggingUntilMicros;
-  private long backlogUntilMicros;
-  private long lastNormalLoadMicros;
-  private long requestedUntilMicros;
-  private Frame.Sampling sampling = Frame.Sampling.NONE;
+  private long lowestRefusedRank;
+  private long priorityUntilMicros;
 
   public Admission(
       StorageQueue storage, Peers peers, BatchLog log, Replicator replicator, Scheduler scheduler) {
@@ -53,6 +55,8 @@ public final class Admission {
     this.log = log;
     this.replicator = replicator;
     this.scheduler = scheduler;
+    this.lastTickMicros = scheduler.getMonotonicMicros();
+    this.sampling = new SamplingPolicy(peers, scheduler);
   }
 
   /** Returns why a batch would be refused now, or null. */
@@ -71,20 +75,13 @@ public final class Admission {
         : null;
   }
 
-  /**
-   * Returns why this batch is refused, or null. One starved emitter would make every window
-   * incomplete.
-   */
-  @Nullable Refusal findRefusal(BatchId id) {
-    if (storage.hasBatch(id)) {
+  /** Returns why this batch is refused, or null. */
+  @Nullable Refusal findRefusal(BatchHeader header) {
+    if (storage.hasBatch(header.id())) {
       return null;
     }
-    boolean contended = scheduler.getMonotonicMicros() < queueFullUntilMicros;
-    if (storage.isFull()) {
-      queueFullUntilMicros = scheduler.getMonotonicMicros() + OVERLOAD_HOLD_MICROS;
-    }
     Refusal refusal = findRefusal();
-    return refusal == null && contended && storage.hasUsedShare(id.emitterId())
+    return refusal == null && storage.getUsedShare() > getAllowedShare(header)
         ? Refusal.OVERLOADED
         : refusal;
   }
@@ -93,69 +90,57 @@ public final class Admission {
   public void updateLoad(long lagMicros) {
     shuffleLagMicros = lagMicros;
     long now = scheduler.getMonotonicMicros();
-    long wallMicros = scheduler.getWallMicros();
-    long leaseEndMicros = Windows.getStart(wallMicros + SAMPLING_LEASE_MICROS);
-    if (!isClusterOverloaded()) {
-      lastNormalLoadMicros = now;
-    }
-    boolean starts =
-        now - lastNormalLoadMicros > SAMPLE_AFTER_MICROS
-            && now < laggingUntilMicros
-            && wallMicros >= sampling.untilMicros() + SLICE_MICROS;
-    if (starts || (isSampling() && now < backlogUntilMicros)) {
-      requestedUntilMicros = leaseEndMicros;
-    }
-    requestedUntilMicros =
-        requestedUntilMicros > wallMicros ? Math.min(requestedUntilMicros, leaseEndMicros) : 0;
-    long untilMicros =
-        Math.min(
-            leaseEndMicros,
-            peers
-                .streamProgress()
-                .mapToLong(progress -> progress.load().samplingUntilMicros())
-                .max()
-                .orElse(0));
-    if (untilMicros > wallMicros) {
-      sampling = new Frame.Sampling(untilMicros, SLICE_MICROS, MAX_SAMPLING_PERIOD);
-    }
+    long tickDelayMicros =
+        Math.min(MAX_THREAD_DELAY_MICROS, now - lastTickMicros - MAX_TICK_MICROS);
+    // A single late tick is a pause of the process, not a queue.
+    threadDelayMicros =
+        Math.max(threadDelayMicros * 9 / 10, Math.min(tickDelayMicros, 4 * lastTickDelayMicros));
+    lastTickDelayMicros = Math.max(lastTickDelayMicros * 9 / 10, tickDelayMicros);
+    lastTickMicros = now;
+    storage.setThreadDelayMicros(threadDelayMicros);
+    sampling.updatePause(threadDelayMicros);
   }
 
   public boolean isSampling() {
-    return scheduler.getWallMicros() < sampling.untilMicros();
+    return sampling.isPaused();
   }
 
   public PeerMessage.Load getLoad(int connectionCount) {
     return new PeerMessage.Load(
         connectionCount,
         log.estimateDelayMicros(),
-        scheduler.getMonotonicMicros() < overloadedUntilMicros,
-        requestedUntilMicros);
+        scheduler.getMonotonicMicros() < overloadedUntilMicros || sampling.isMostTrafficOld(),
+        sampling.getRequestedUntilMicros());
+  }
+
+  /** Returns how long tasks have recently waited for the collector's thread. */
+  long getThreadDelayMicros() {
+    return threadDelayMicros;
   }
 
   Frame.Sampling getSampling() {
-    return sampling;
+    return sampling.getFrame();
   }
 
-  /** Learns how far behind its emitter is from a batch that has just arrived. */
+  void removeEmitter(long emitterId) {
+    sampling.removeEmitter(emitterId);
+  }
+
   void observeBatch(BatchHeader header) {
-    long ageMicros =
-        header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
-    // Emitters send late batches only when nothing else waits, so those show no lack of capacity.
-    if (ageMicros >= CollectorSettings.DEFAULT.getWindowDeadlineMicros()) {
-      return;
-    }
-    if (ageMicros > BACKLOG_MICROS) {
-      backlogUntilMicros = scheduler.getMonotonicMicros() + BACKLOG_MICROS / 2;
-    }
-    if (ageMicros > SAMPLE_AFTER_MICROS
-        || (!header.gaps().isEmpty()
-            && header.gaps().stream().anyMatch(gap -> gap.cause() == Gap.Cause.BUFFER_FULL))) {
-      laggingUntilMicros = scheduler.getMonotonicMicros() + OVERLOAD_HOLD_MICROS;
-    }
+    sampling.observeBatch(header);
   }
 
-  void recordOverload() {
+  /**
+   * Records that a batch was refused for lack of capacity, and will return after {@code
+   * retryMicros}.
+   */
+  void recordOverload(BatchHeader header, long retryMicros) {
     long now = scheduler.getMonotonicMicros();
+    if (getRank(header) <= getLowestRefusedRank()) {
+      lowestRefusedRank = getRank(header);
+      priorityUntilMicros = now + retryMicros + PRIORITY_HOLD_MICROS;
+    }
+
     if (now >= overloadedUntilMicros) {
       overloadedSinceMicros = now;
     }
@@ -165,12 +150,24 @@ public final class Admission {
   /** Whether this collector stays overloaded while most others are not. */
   boolean isOverloadedAlone() {
     return scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
-        && !isClusterOverloaded();
+        && !peers.isClusterOverloaded();
   }
 
-  private boolean isClusterOverloaded() {
-    return 2 * peers.streamProgress().filter(progress -> progress.load().overloaded()).count()
-        >= Math.max(2, peers.getMap().collectors().size());
+  /** Returns up to which share of its capacity the queue accepts this batch. */
+  private double getAllowedShare(BatchHeader header) {
+    long leadMicros = getRank(header) - getLowestRefusedRank();
+    return leadMicros <= 0 ? 1 : Math.max(MIN_ALLOWED_SHARE, 1 - leadMicros / MAX_LEAD_MICROS);
+  }
+
+  /** Orders batches by their creation time in microseconds, with the late ones last. */
+  private long getRank(BatchHeader header) {
+    return header.createdMicros() + (sampling.isLate(header) ? LATE_RANK_OFFSET : 0);
+  }
+
+  private long getLowestRefusedRank() {
+    return scheduler.getMonotonicMicros() < priorityUntilMicros
+        ? lowestRefusedRank
+        : Long.MAX_VALUE;
   }
 
   /**

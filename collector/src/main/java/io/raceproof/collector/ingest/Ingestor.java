@@ -1,6 +1,7 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.collector.peer.ClusterClock;
+import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.StorageQueue;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +29,9 @@ public final class Ingestor {
 
   /** Spreads the retries so that their total rate does not depend on the number of emitters. */
   private static final int RETRY_MILLIS_PER_EMITTER = 2;
+
+  /** Reading a batch only to refuse it costs CPU, so a saturated thread asks for fewer retries. */
+  private static final int RETRY_THREAD_DELAY_FACTOR = 3;
 
   private static final int MAX_PORT = 65_535;
 
@@ -84,7 +89,14 @@ public final class Ingestor {
   }
 
   public void handleDisconnect(EmitterLink link) {
-    emitterIds.remove(link);
+    Long emitterId = emitterIds.remove(link);
+    if (emitterId != null) {
+      admission.removeEmitter(emitterId);
+      peers.getMap().collectors().stream()
+          .filter(member -> peers.getMap().isOwner(member.id(), emitterId))
+          .forEach(
+              owner -> peers.sendMessage(owner, new PeerMessage.EmitterDisconnected(emitterId)));
+    }
   }
 
   /** Tells the emitters of the new map's collectors. */
@@ -159,7 +171,7 @@ public final class Ingestor {
     }
     acknowledgedByEmitter.merge(emitterId, header.ledger().acknowledged(), Math::max);
     admission.observeBatch(header);
-    Refusal refusal = admission.findRefusal(header.id());
+    Refusal refusal = admission.findRefusal(header);
     if (refusal != null) {
       refuseBatch(link, header, refusal);
       return;
@@ -186,10 +198,13 @@ public final class Ingestor {
         MIN_RETRY_MILLIS
             + Math.floorMod(
                 Hashing.combineHashes(sequence, scheduler.getMonotonicMicros()),
-                1 + RETRY_MILLIS_PER_EMITTER * emitterIds.size());
+                1
+                    + RETRY_MILLIS_PER_EMITTER * emitterIds.size()
+                    + RETRY_THREAD_DELAY_FACTOR
+                        * (int) TimeUnit.MICROSECONDS.toMillis(admission.getThreadDelayMicros()));
     link.sendFrame(new Frame.Refused(sequence, retryMillis, refusal.getDescription()));
     if (refusal == Refusal.OVERLOADED) {
-      admission.recordOverload();
+      admission.recordOverload(header, TimeUnit.MILLISECONDS.toMicros(retryMillis));
     }
     if (refusal != Refusal.OVERLOADED || admission.isOverloadedAlone()) {
       closeLink(link);
@@ -197,7 +212,7 @@ public final class Ingestor {
   }
 
   private void closeLink(EmitterLink link) {
-    emitterIds.remove(link);
+    handleDisconnect(link);
     link.closeLink();
   }
 }

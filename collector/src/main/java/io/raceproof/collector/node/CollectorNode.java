@@ -119,6 +119,8 @@ public final class CollectorNode {
       replicator.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.CopiesLost loss) {
       replicator.handleLoss(loss);
+    } else if (message instanceof PeerMessage.EmitterDisconnected disconnected) {
+      owner.probeDisconnectedEmitter(disconnected.emitterId());
     } else if (message instanceof PeerMessage.MapUpdate update) {
       installMap(update.map());
     } else if (message instanceof PeerMessage.Fenced fenced) {
@@ -258,7 +260,7 @@ public final class CollectorNode {
         peers.isSelfDraining()
             && storage.isEmpty()
             && shuffler.getPendingEventCount() == 0
-            && candidates.getEarliestPinnedMicros() == Long.MAX_VALUE
+            && !peers.isReplaying()
             && !replicator.isRepairing()
             && peers.isEveryCollector(progress -> !progress.repairing());
     return new CollectorStatus(

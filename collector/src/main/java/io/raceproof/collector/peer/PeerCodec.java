@@ -34,7 +34,8 @@ public final class PeerCodec {
           PeerMessage.CoverageRequest.class,
           PeerMessage.CoverageReply.class,
           PeerMessage.LookupRequest.class,
-          PeerMessage.LookupReply.class);
+          PeerMessage.LookupReply.class,
+          PeerMessage.EmitterDisconnected.class);
 
   private PeerCodec() {}
 

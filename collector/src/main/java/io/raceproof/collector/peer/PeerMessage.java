@@ -25,6 +25,11 @@ public sealed interface PeerMessage {
   /** Asks whoever holds another copy of these batches to take them over. */
   record CopiesLost(List<BatchId> batchIds) implements PeerMessage {}
 
+  /**
+   * Tells an emitter's owner that its connection has closed, so that a probe can date its death.
+   */
+  record EmitterDisconnected(long emitterId) implements PeerMessage {}
+
   /** Passes on a map, so that collectors converge on one epoch without the controller. */
   record MapUpdate(ClusterMap map) implements PeerMessage {}
 
@@ -67,7 +72,8 @@ public sealed interface PeerMessage {
   /**
    * The load on one collector.
    *
-   * @param overloaded whether it has just refused a batch for lack of capacity
+   * @param overloaded whether it has just refused a batch for lack of capacity, or most events
+   *     reach it seconds late
    * @param samplingUntilMicros until when it asks the fleet to sample; 0 if it does not
    */
   record Load(

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  */
 public final class Peers {
   private static final long SILENCE_MICROS = 2_000_000;
+  private static final long MAX_IDLE_LAG_MICROS = 1_200_000;
+  private static final long MAX_IDLE_WRITE_DELAY_MICROS = 400_000;
 
   private record Report(PeerMessage.Progress progress, long monotonicMicros) {}
 
@@ -121,6 +123,23 @@ public final class Peers {
     return map.collectors().stream()
         .filter(member -> isResponsive(member) && isActive(member.incarnation()))
         .map(member -> Objects.requireNonNull(reports.get(member.incarnation())).progress);
+  }
+
+  /** Whether some collector is slow with new batches, so that replays and repairs should yield. */
+  public boolean isAnyCollectorBusy() {
+    long overdueMicros = clock.getWallMicros() - MAX_IDLE_LAG_MICROS;
+    return streamProgress()
+        .anyMatch(
+            progress ->
+                progress.load().overloaded()
+                    || progress.load().writeDelayMicros() > MAX_IDLE_WRITE_DELAY_MICROS
+                    || progress.processedMicros() < overdueMicros);
+  }
+
+  /** Whether at least half of the collectors lack capacity. */
+  public boolean isClusterOverloaded() {
+    return 2 * streamProgress().filter(progress -> progress.load().overloaded()).count()
+        >= Math.max(2, map.collectors().size());
   }
 
   /** Whether {@code member} has recently reported progress. */

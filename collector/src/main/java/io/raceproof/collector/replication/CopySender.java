@@ -5,6 +5,8 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CopySender {
   private static final long FIRST_TIMEOUT_MICROS = 700_000;
   private static final long MAX_TIMEOUT_MICROS = 8_000_000;
+  private static final long OVERLOAD_TIMEOUT_MICROS = 2_000_000;
   private static final long REFUSAL_DELAY_MICROS = 200_000;
   private static final long DELAY_TOLERANCE_MICROS = 200_000;
   private static final long SUSPICION_MICROS = 3_000_000;
@@ -43,7 +46,11 @@ final class CopySender {
   private final Scheduler scheduler;
   private final Map<Long, Copy> copies = new LinkedHashMap<>();
   private final Map<Long, Long> suspectedUntilMicros = new HashMap<>();
+  private final Map<Long, Long> pendingBytesByPeer = new HashMap<>();
+  private final Map<Long, Long> progressingUntilMicros = new HashMap<>();
   private @Nullable Member target;
+  private List<Member> candidates = List.of();
+  private boolean overloaded;
   private long rotation;
   private long nextCopyId;
 
@@ -63,10 +70,15 @@ final class CopySender {
   }
 
   void handleReply(Member sender, PeerMessage.CopyReply reply) {
+    if (reply.stored()) {
+      progressingUntilMicros.put(
+          sender.incarnation(), scheduler.getMonotonicMicros() + FIRST_TIMEOUT_MICROS);
+    }
     for (long copyId : reply.copyIds()) {
       Copy copy = copies.get(copyId);
       if (copy != null && reply.stored()) {
         copies.remove(copyId);
+        addPendingBytes(copy, -1);
 
         copy.onStored.accept(sender.incarnation());
       } else if (copy != null && copy.peerIncarnation == sender.incarnation()) {
@@ -86,11 +98,18 @@ final class CopySender {
   void rotateTarget(long localDelayMicros) {
     long now = scheduler.getMonotonicMicros();
     suspectedUntilMicros.values().removeIf(until -> until <= now);
+    progressingUntilMicros.values().removeIf(until -> until <= now);
+    overloaded = peers.isClusterOverloaded();
+
     List<Copy> overdue =
         copies.values().stream()
             .filter(
                 copy ->
-                    copy.retryAtMicros + (copy.refused ? 0 : 2 * localDelayMicros) <= now
+                    copy.retryAtMicros
+                                + (copy.refused
+                                    ? 0
+                                    : 2 * localDelayMicros + getExtraTimeoutMicros(copy))
+                            <= now
                         || !peers.isActive(copy.peerIncarnation))
             .toList();
     overdue.forEach(copy -> suspectedUntilMicros.put(copy.peerIncarnation, now + SUSPICION_MICROS));
@@ -101,14 +120,14 @@ final class CopySender {
                     peers.isActive(member.incarnation())
                         && !member.failureDomain().equals(peers.getSelf().failureDomain()))
             .toList();
-    List<Member> choices =
+    candidates =
         preferMembers(
             preferMembers(eligible, peers::isResponsive),
             member -> !suspectedUntilMicros.containsKey(member.incarnation()));
-    long minDelayMicros = choices.stream().mapToLong(peers::getWriteDelayMicros).min().orElse(0);
-    choices =
+    long minDelayMicros = candidates.stream().mapToLong(peers::getWriteDelayMicros).min().orElse(0);
+    List<Member> choices =
         preferMembers(
-            choices,
+            candidates,
             member -> peers.getWriteDelayMicros(member) < minDelayMicros + DELAY_TOLERANCE_MICROS);
     target = choices.isEmpty() ? null : choices.get(Math.floorMod(rotation++, choices.size()));
     overdue.forEach(this::transmitCopy);
@@ -120,11 +139,42 @@ final class CopySender {
 
   private void transmitCopy(Copy copy) {
     if (target != null) {
-      copy.peerIncarnation = target.incarnation();
+      // Reported delays are too old to keep every saturated disk busy.
+      Member peer =
+          overloaded
+              ? Collections.min(
+                  candidates,
+                  Comparator.comparingLong(
+                          (Member member) ->
+                              pendingBytesByPeer.getOrDefault(member.incarnation(), 0L))
+                      .thenComparingLong(peers::getWriteDelayMicros))
+              : target;
+      addPendingBytes(copy, -1);
+      copy.peerIncarnation = peer.incarnation();
+      addPendingBytes(copy, 1);
       copy.refused = false;
       copy.retryAtMicros = scheduler.getMonotonicMicros() + copy.timeoutMicros;
       copy.timeoutMicros = Math.min(MAX_TIMEOUT_MICROS, 2 * copy.timeoutMicros);
-      peers.sendMessage(target, copy.request);
+      peers.sendMessage(peer, copy.request);
+    }
+  }
+
+  /**
+   * A second request would only add to the queue of a busy cluster, or bypass a peer that makes
+   * progress.
+   */
+  private long getExtraTimeoutMicros(Copy copy) {
+    return overloaded || progressingUntilMicros.containsKey(copy.peerIncarnation)
+        ? OVERLOAD_TIMEOUT_MICROS
+        : 0;
+  }
+
+  private void addPendingBytes(Copy copy, long sign) {
+    if (copy.peerIncarnation != 0) {
+      pendingBytesByPeer.merge(
+          copy.peerIncarnation,
+          sign * copy.request.batch().length(),
+          (total, added) -> total + added == 0 ? null : total + added);
     }
   }
 

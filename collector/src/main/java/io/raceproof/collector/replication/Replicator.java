@@ -32,8 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class Replicator {
   private static final int REPAIR_BYTES = 4 << 20;
 
+  /** The fixed cost of reading and sending one batch, expressed in bytes. */
+  private static final int REPAIR_OVERHEAD_BYTES = 2 << 10;
+
   /** One tick's copies go to one peer, and new batches wait behind them. */
-  private static final int REPAIR_BYTES_PER_TICK = 512 << 10;
+  private static final int REPAIR_BYTES_PER_TICK = 1 << 20;
+
+  private static final int BUSY_REPAIR_BYTES_PER_TICK = 128 << 10;
 
   private static final long MAX_COPY_WAIT_MICROS = 2_000_000;
 
@@ -168,7 +173,13 @@ public final class Replicator {
     }
     sender.rotateTarget(log.estimateDelayMicros());
     List<LogEntry> entries = new ArrayList<>();
-    long limitBytes = Math.min(REPAIR_BYTES, repairBytesInFlight + REPAIR_BYTES_PER_TICK);
+    long limitBytes =
+        Math.min(
+            REPAIR_BYTES,
+            repairBytesInFlight
+                + (peers.isAnyCollectorBusy()
+                    ? BUSY_REPAIR_BYTES_PER_TICK
+                    : REPAIR_BYTES_PER_TICK));
     while (!repairQueue.isEmpty()
         && (repairQueue.getFirst().isDeleted()
             || (sender.hasTarget() && repairBytesInFlight < limitBytes))) {
@@ -177,7 +188,7 @@ public final class Replicator {
         unrepaired.remove(entry);
       } else {
         entries.add(entry);
-        repairBytesInFlight += entry.getLength();
+        repairBytesInFlight += entry.getLength() + REPAIR_OVERHEAD_BYTES;
       }
     }
     entries.forEach(
@@ -259,7 +270,7 @@ public final class Replicator {
   }
 
   private void finishRepair(LogEntry entry) {
-    repairBytesInFlight -= entry.getLength();
+    repairBytesInFlight -= entry.getLength() + REPAIR_OVERHEAD_BYTES;
     unrepaired.remove(entry);
   }
 

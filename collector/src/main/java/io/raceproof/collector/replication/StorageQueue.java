@@ -4,7 +4,6 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +21,11 @@ public final class StorageQueue {
   private static final double TARGET_DELAY_MICROS = 800_000;
 
   private static final long MAX_DELAY_MICROS = 1_000_000;
-  private static final long MIN_CAPACITY_BYTES = 512 << 10;
+
+  /** How often a batch and its copy wait for a collector's thread while they are queued. */
+  private static final int THREAD_WAIT_COUNT = 5;
+
+  private static final long MAX_BURST_BYTES = 512 << 10;
 
   /** A shorter queue is slow because of the disk's latency, which refusing would not reduce. */
   static final long NEGLIGIBLE_BYTES = 32 << 10;
@@ -40,11 +43,15 @@ public final class StorageQueue {
   private final Scheduler scheduler;
   private final long maxBytes;
   private final Map<BatchId, Entry> entries = new LinkedHashMap<>();
-  private final Map<Long, Integer> queuedCounts = new HashMap<>();
+
   private Set<BatchId> storedIds = new HashSet<>();
   private Set<BatchId> olderStoredIds = new HashSet<>();
   private long storedIdsMicros;
   private long queuedBytes;
+  private long threadWaitMicros;
+
+  /** The capacity beyond {@link #recentBytes}. It shrinks while batches wait too long. */
+  private long burstBytes = MAX_BURST_BYTES;
 
   /**
    * The stored bytes, each decayed exponentially with its age over {@link #TARGET_DELAY_MICROS}.
@@ -79,39 +86,41 @@ public final class StorageQueue {
               batch.bytes().length(),
               new ArrayList<>(List.of(listener)));
       entries.put(id, entry);
-      queuedCounts.merge(id.emitterId(), 1, Integer::sum);
+
       queuedBytes += entry.length;
       store.storeBatch(
           batch, () -> finishEntry(id, entry, true), () -> finishEntry(id, entry, false));
     }
   }
 
+  /** Exempts waits for a saturated thread from the limits. A refused batch would be read twice. */
+  public void setThreadDelayMicros(long delayMicros) {
+    threadWaitMicros = THREAD_WAIT_COUNT * delayMicros;
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }
 
-  /**
-   * Whether the queue is half full and the emitter has a batch in it. The other half is for the
-   * emitters that have none.
-   */
-  public boolean hasUsedShare(long emitterId) {
-    return queuedBytes > getCapacityBytes() / 2 && queuedCounts.containsKey(emitterId);
+  public double getUsedShare() {
+    return (double) queuedBytes / getCapacityBytes();
   }
 
   public boolean isFull() {
     return queuedBytes > getCapacityBytes()
         || (queuedBytes > NEGLIGIBLE_BYTES
             && scheduler.getMonotonicMicros() - entries.values().iterator().next().queuedMicros
-                > MAX_DELAY_MICROS);
+                > MAX_DELAY_MICROS + threadWaitMicros);
   }
 
   private long getCapacityBytes() {
-    return Math.min(maxBytes, MIN_CAPACITY_BYTES + (long) recentBytes);
+    return Math.min(
+        maxBytes,
+        (long) ((burstBytes + recentBytes) * (1 + threadWaitMicros / TARGET_DELAY_MICROS)));
   }
 
   private void finishEntry(BatchId id, Entry entry, boolean durable) {
-    queuedCounts.computeIfPresent(
-        id.emitterId(), (emitterId, count) -> count == 1 ? null : count - 1);
+
     entries.remove(id);
     queuedBytes -= entry.length;
     if (durable) {
@@ -119,6 +128,10 @@ public final class StorageQueue {
       recentBytes =
           recentBytes * Math.exp((lastStoredMicros - now) / TARGET_DELAY_MICROS) + entry.length;
       lastStoredMicros = now;
+      burstBytes =
+          now - entry.queuedMicros > MAX_DELAY_MICROS + threadWaitMicros
+              ? Math.max(NEGLIGIBLE_BYTES, burstBytes - entry.length)
+              : Math.min(MAX_BURST_BYTES, burstBytes + entry.length / 8);
       if (now - storedIdsMicros > RESEND_MEMORY_MICROS) {
         storedIdsMicros = now;
         olderStoredIds = storedIds;

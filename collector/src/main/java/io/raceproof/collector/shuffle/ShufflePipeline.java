@@ -65,6 +65,8 @@ final class ShufflePipeline {
   private long recoveredMicros;
   private boolean backlogged;
 
+  private int maxRoundCount = MAX_ROUND_COUNT;
+
   ShufflePipeline(
       ShuffleQueue queue,
       Peers peers,
@@ -98,12 +100,15 @@ final class ShufflePipeline {
     writer = new ChunkWriter(peers.getMap());
   }
 
+  void setMaxRoundCount(int count) {
+    maxRoundCount = count;
+  }
+
   void sendRounds() {
     if (!peers.isSelfMember()) {
       return;
     }
-    while (rounds.size() < MAX_ROUND_COUNT
-        && (queue.hasLoadedItem() || !confirmedItems.isEmpty())) {
+    while (rounds.size() < maxRoundCount && (queue.hasLoadedItem() || !confirmedItems.isEmpty())) {
       sendRound();
     }
     backlogged = queue.peekFirst() != null;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * limit and reads the rest back from the log. Confined to the collector's thread.
  */
 final class ShuffleQueue {
+  /** Bounds the time for which a round of small batches blocks the thread. */
+  private static final int MAX_ROUND_ITEM_COUNT = 1024;
+
   /** A batch on its way through the shuffle. */
   static final class Item {
     final LogEntry entry;
@@ -90,7 +93,10 @@ final class ShuffleQueue {
    * Removes about {@code maxBytes} of loaded items. An unreadable one is passed with a null batch.
    */
   void drainItems(long maxBytes, BiConsumer<Item, @Nullable Batch> consumer) {
-    for (long bytes = 0; bytes < maxBytes && hasLoadedItem(); ) {
+    long bytes = 0;
+    for (int count = 0;
+        count < MAX_ROUND_ITEM_COUNT && bytes < maxBytes && hasLoadedItem();
+        count++) {
       Item item = items.removeFirst();
       bytes += item.entry.getLength();
       cachedBytes -= item.entry.getLength();
@@ -107,8 +113,10 @@ final class ShuffleQueue {
   void prefetchItems(long maxBytes, Runnable onLoaded) {
     List<Item> missing = new ArrayList<>();
     long bytes = 0;
-    for (Iterator<Item> iterator = items.iterator();
-        !reading && bytes < maxBytes && iterator.hasNext(); ) {
+    Iterator<Item> iterator = items.iterator();
+    for (int count = 0;
+        !reading && count < MAX_ROUND_ITEM_COUNT && bytes < maxBytes && iterator.hasNext();
+        count++) {
       Item item = iterator.next();
       bytes += item.entry.getLength();
       if (!item.loaded) {

@@ -21,6 +21,9 @@ public final class Shuffler {
   /** The windows of this much processed time may still be awaited, so their receipts go first. */
   private static final long RECENT_MICROS = 3_000_000;
 
+  /** Bounds the work that a replay queues ahead of new batches on each collector. */
+  private static final int MAX_REPLAY_ROUND_COUNT = 4;
+
   private final BatchLog log;
   private final Peers peers;
   private final Scheduler scheduler;
@@ -69,7 +72,14 @@ public final class Shuffler {
     clusterProcessedMicros =
         Math.max(clusterProcessedMicros, peers.getMinimum(PeerMessage.Progress::processedMicros));
     live.sendRounds();
+
+    // Under pressure the replay advances by at most one round per tick.
+    boolean yields = peers.isAnyCollectorBusy();
+    replay.setMaxRoundCount(yields ? 1 : MAX_REPLAY_ROUND_COUNT);
     replay.sendRounds();
+    if (yields) {
+      replay.setMaxRoundCount(0);
+    }
   }
 
   public void handleReply(Member sender, PeerMessage.ShuffleReply reply) {

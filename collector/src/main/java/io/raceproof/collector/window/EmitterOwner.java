@@ -8,6 +8,7 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Retirement;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,12 @@ public final class EmitterOwner {
   private final Platform platform;
   private final long deadlineMicros;
   private final Map<Long, Retirement> refusals = new LinkedHashMap<>();
+
+  /**
+   * When a probe was refused right after a disconnect. It dates a death only if silence follows.
+   */
+  private final Map<Long, Long> earlyRefusalMicros = new HashMap<>();
+
   private SealAggregator seals;
   private WindowView view = WindowView.NONE;
   private long viewExpiryMicros;
@@ -81,12 +88,41 @@ public final class EmitterOwner {
     return getView(fromMicros).filterDefects(defect -> defect.permanent() || !replaying);
   }
 
-  /** Returns nothing during a replay, which would make analyzed events count as pending. */
+  /**
+   * During a replay the analyzed events are unknown and reported as 0. The controller keeps the
+   * maximum.
+   */
   public List<EmitterProgress> listProgress() {
-    return peers.isReplaying() ? List.of() : seals.listProgress();
+    boolean replaying = peers.isReplaying();
+    return seals.listProgress().stream()
+        .map(progress -> replaying ? progress.withAnalyzedEvents(0) : progress)
+        .toList();
+  }
+
+  public void probeDisconnectedEmitter(long emitterId) {
+    seals
+        .findRunningEmitter(emitterId)
+        .map(EmitterRegistration::probeAddress)
+        .filter(address -> !address.isEmpty())
+        .ifPresent(
+            address ->
+                platform
+                    .probe()
+                    .probeAddress(
+                        address,
+                        () ->
+                            earlyRefusalMicros.put(
+                                emitterId, platform.scheduler().getWallMicros())));
   }
 
   public void probeSilentEmitters() {
+    long expiredMicros = getDeliveredMicros() - deadlineMicros;
+    earlyRefusalMicros
+        .entrySet()
+        .removeIf(
+            refusal ->
+                refusal.getValue() < expiredMicros
+                    || seals.hasSealed(refusal.getKey(), refusal.getValue()));
     for (EmitterRegistration emitter :
         seals.listUnsealed(getDeliveredMicros() - PROBE_AFTER_MICROS)) {
       long emitterId = emitter.origin().emitterId();
@@ -101,7 +137,8 @@ public final class EmitterOwner {
                         new Retirement(
                             emitterId,
                             Retirement.Cause.PROBE_REFUSED,
-                            platform.scheduler().getWallMicros())));
+                            earlyRefusalMicros.getOrDefault(
+                                emitterId, platform.scheduler().getWallMicros()))));
       }
     }
   }

@@ -123,6 +123,9 @@ final class FaultInjector {
           toggleFault(draining -> cluster.controller.setDraining(collector.host, draining));
       case EMITTER_KILL -> {
         emitter.process.killProcess();
+        if (cluster.queue.random.nextBoolean()) {
+          emitter.closeConnection();
+        }
         yield () -> cluster.addEmitter(emitter.origin.service());
       }
       case EMITTER_RESTART -> {

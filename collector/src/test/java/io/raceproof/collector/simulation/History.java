@@ -42,4 +42,11 @@ final class History {
         .map(candidate -> candidate.witness().keyHash())
         .toList();
   }
+
+  long countAcknowledgedBytes(long afterMicros) {
+    return batches.values().stream()
+        .filter(sent -> sent.isAcknowledged() && sent.acknowledgedMicros > afterMicros)
+        .mapToLong(sent -> sent.batch.bytes().length())
+        .sum();
+  }
 }

@@ -75,12 +75,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
       heartbeat
           .status()
           .emitters()
-          .forEach(
-              next ->
-                  progress.merge(
-                      next.emitterId(),
-                      next,
-                      (old, unused) -> old.lastSequence() > next.lastSequence() ? old : next));
+          .forEach(next -> progress.merge(next.emitterId(), next, EmitterProgress::mergeWith));
     }
     if (heartbeat.mapEpoch() == map.epoch() && heartbeat.rosterVersion() == rosterVersion) {
       return new HeartbeatReply(null);

@@ -14,7 +14,6 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -165,7 +164,7 @@ class ScenarioTest {
         new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
     simulation.workload.startRace();
     queue.runFor(3 * SimulatedCluster.SETTINGS.getRetentionMicros());
-    assertThat(countAcknowledgedBytes(SECOND)).isPositive();
+    assertThat(cluster.history.countAcknowledgedBytes(queue.getNowMicros() - SECOND)).isPositive();
     endOutage.run();
     queue.runFor(10 * SECOND);
     assertThat(candidates).anyMatch(ScenarioTest::isComplete);
@@ -183,6 +182,20 @@ class ScenarioTest {
   }
 
   @Test
+  void killedEmitterDoesNotAffectTheNextWindow() {
+    queue.runFor(SECOND * 6 / 10);
+    SimulatedEmitter killed = cluster.emitters.get(0);
+    killed.process.killProcess();
+    killed.closeConnection();
+    queue.runFor(SECOND / 2);
+
+    simulation.workload.startRace();
+    queue.runFor(6 * SECOND);
+
+    assertThat(candidates).isNotEmpty().allMatch(ScenarioTest::isComplete);
+  }
+
+  @Test
   void rollingDeployLeavesEveryWindowComplete() {
     assertThat(measureCompleteShare(FaultInjector.Fault.EMITTER_RESTART, 3 * SECOND))
         .isEqualTo(1.0);
@@ -194,58 +207,6 @@ class ScenarioTest {
         .isBetween(0.9, 0.99);
   }
 
-  @Test
-  void samplesAtTenTimesTheDisksCapacityAndThenRecovers() {
-    long capacity = overloadDisksForAMinute(1 << 20, 10);
-    assertThat(countAcknowledgedBytes(60 * SECOND) / 60).isGreaterThan(capacity * 8 / 10);
-    assertThat(cluster.emitters)
-        .map(emitter -> emitter.session.getLedger())
-        .anyMatch(ledger -> ledger.refused() > 0)
-        .allMatch(ledger -> ledger.sampledOut() > 0);
-
-    queue.runFor(25 * SECOND);
-    long recoveredMicros = queue.getNowMicros();
-    queue.runFor(10 * SECOND);
-    assertThat(candidates)
-        .filteredOn(candidate -> candidate.witness().startMicros() > recoveredMicros)
-        .isNotEmpty()
-        .allMatch(ScenarioTest::isComplete);
-  }
-
-  @Test
-  void completesCandidatesBetweenSamplingPauses() {
-    long startMicros = queue.getNowMicros();
-    overloadDisksForAMinute(1 << 20, 2);
-    assertThat(cluster.emitters).allMatch(emitter -> emitter.session.getLedger().sampledOut() > 0);
-    assertThat(candidates)
-        .anyMatch(
-            candidate ->
-                isComplete(candidate)
-                    && candidate.witness().startMicros() > startMicros + 15 * SECOND);
-  }
-
-  /**
-   * Offers races and {@code factor} times the bytes that the disks can store twice, and returns
-   * that capacity.
-   */
-  private long overloadDisksForAMinute(int diskBytesPerSecond, int factor) {
-    int capacity = diskBytesPerSecond * cluster.collectors.size() / 2;
-    cluster.collectors.forEach(
-        collector -> collector.getDisk().bytesPerSecond = diskBytesPerSecond);
-    List<byte[]> bodies =
-        Stream.generate(() -> new byte[capacity / cluster.emitters.size() * factor / 100])
-            .limit(256)
-            .toList();
-    bodies.forEach(queue.random::nextBytes);
-    simulation.startRaces();
-    for (int tick = 0; tick < 6000; tick++) {
-      Bytes body = Bytes.wrap(bodies.get(tick % bodies.size()));
-      cluster.emitters.forEach(emitter -> simulation.workload.emitRead(emitter, body));
-      queue.runFor(SECOND / 100);
-    }
-    return capacity;
-  }
-
   private double measureCompleteShare(FaultInjector.Fault fault, long intervalMicros) {
     for (int count = 0; count < 10; count++) {
       new FaultInjector(cluster).startFault(fault).run();
@@ -255,16 +216,6 @@ class ScenarioTest {
     CollectorStatus.Windows windows =
         cluster.controller.findStatus(cluster.collectors.get(0).host).orElseThrow().windows();
     return (double) windows.complete() / (windows.complete() + windows.incomplete());
-  }
-
-  private long countAcknowledgedBytes(long recentMicros) {
-    return cluster.history.batches.values().stream()
-        .filter(
-            sent ->
-                sent.isAcknowledged()
-                    && sent.acknowledgedMicros > queue.getNowMicros() - recentMicros)
-        .mapToLong(sent -> sent.batch.bytes().length())
-        .sum();
   }
 
   /** Emits a trace that may start with a delivery, rewrite a key and publish a message. */

@@ -31,6 +31,11 @@ import java.util.Set;
 final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   private static final int CODEC_SAMPLING_PERIOD = 64;
 
+  /**
+   * The share of a batch's CPU cost that a refused batch has too. The rest is charged for its copy.
+   */
+  static final double READ_CPU_SHARE = 0.2;
+
   final String host;
   final String dataAddress;
   private final SimulatedCluster cluster;
@@ -39,6 +44,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   CollectorNode node;
   long diskDelayMicros;
   long replayDelayMicros;
+
+  /** The rate at which the thread processes batches. */
+  long cpuBytesPerSecond = Long.MAX_VALUE;
+
   private Member member;
 
   SimulatedCollector(SimulatedCluster cluster, String host) {
@@ -77,6 +86,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
       throw new UncheckedIOException(e);
     }
     node.startTimers();
+  }
+
+  void consumeCpu(Bytes batch, double share) {
+    process.consumeCpu((long) (share * batch.length() * EventQueue.SECOND / cpuBytesPerSecond));
   }
 
   void losePower() {
@@ -165,9 +178,16 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
         target.host,
         () -> {
           if (target.member.incarnation() == receiver.incarnation()) {
-            target.process.runTask(() -> target.node.handleMessage(sender, delivered));
+            target.process.runTask(() -> target.receiveMessage(sender, delivered));
           }
         });
+  }
+
+  private void receiveMessage(Member sender, PeerMessage message) {
+    node.handleMessage(sender, message);
+    if (message instanceof PeerMessage.CopyRequest request) {
+      consumeCpu(request.batch(), 1 - READ_CPU_SHARE);
+    }
   }
 
   private PeerMessage transformMessage(PeerMessage message) {

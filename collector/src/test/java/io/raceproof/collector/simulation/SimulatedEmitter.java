@@ -108,9 +108,11 @@ final class SimulatedEmitter implements Transport {
         return;
       }
       current.sendUpstream(
-          () ->
-              sent.firstDeliveredMicros =
-                  Math.min(sent.firstDeliveredMicros, cluster.queue.getNowMicros()));
+          () -> {
+            sent.firstDeliveredMicros =
+                Math.min(sent.firstDeliveredMicros, cluster.queue.getNowMicros());
+            current.collector.consumeCpu(data.batch(), SimulatedCollector.READ_CPU_SHARE);
+          });
     }
     current.sendUpstream(() -> current.ingestor.handleFrame(current, frame));
   }
@@ -159,12 +161,14 @@ final class SimulatedEmitter implements Transport {
   }
 
   private final class Connection implements EmitterLink {
+    final SimulatedCollector collector;
     final Ingestor ingestor;
     private final Pipe upstream;
     private final Pipe downstream;
     private boolean closed;
 
     Connection(SimulatedCollector collector) {
+      this.collector = collector;
       ingestor = collector.node.getIngestor();
       upstream = new Pipe(collector.host, collector.process);
       downstream = new Pipe(collector.host, process);

@@ -16,6 +16,7 @@ final class SimulatedProcess implements Scheduler {
   private long clockOffsetMicros;
   private boolean alive = true;
   private boolean paused;
+  private boolean busy;
 
   SimulatedProcess(EventQueue queue) {
     this.queue = queue;
@@ -37,7 +38,7 @@ final class SimulatedProcess implements Scheduler {
   }
 
   void runTask(Runnable task) {
-    if (alive && paused) {
+    if (alive && (paused || busy)) {
       deferredTasks.add(task);
     } else if (alive) {
       task.run();
@@ -80,7 +81,24 @@ final class SimulatedProcess implements Scheduler {
 
   void setPaused(boolean value) {
     paused = value;
-    while (!paused && !deferredTasks.isEmpty()) {
+    runDeferredTasks();
+  }
+
+  /** Delays all further tasks, as if the current one computed for {@code durationMicros}. */
+  void consumeCpu(long durationMicros) {
+    if (durationMicros > 0) {
+      busy = true;
+      queue.scheduleTask(
+          durationMicros,
+          () -> {
+            busy = false;
+            runDeferredTasks();
+          });
+    }
+  }
+
+  private void runDeferredTasks() {
+    while (!paused && !busy && !deferredTasks.isEmpty()) {
       runTask(deferredTasks.remove());
     }
   }

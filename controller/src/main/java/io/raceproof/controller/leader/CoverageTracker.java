@@ -45,7 +45,7 @@ final class CoverageTracker {
   void recordStatus(long incarnation, CollectorStatus status) {
     statuses.put(incarnation, status);
     for (EmitterProgress progress : status.emitters()) {
-      progressByEmitter.merge(progress.emitterId(), progress, CoverageTracker::selectNewer);
+      progressByEmitter.merge(progress.emitterId(), progress, EmitterProgress::mergeWith);
     }
     for (CollectorStatus.WindowSecond second : status.windows().recentSeconds()) {
       recentSeconds
@@ -100,7 +100,7 @@ final class CoverageTracker {
     return Stream.concat(
             state.getRoster().findSavedProgress(emitterId).stream(),
             Stream.ofNullable(progressByEmitter.get(emitterId)))
-        .reduce(CoverageTracker::selectNewer);
+        .reduce(EmitterProgress::mergeWith);
   }
 
   List<WindowDefect> listDefects(ControllerState state) {
@@ -201,9 +201,5 @@ final class CoverageTracker {
         MissingEvidenceText.describeEvidence(state.getRoster(), defect.evidence()),
         EpochMicros.toInstant(Math.max(0, defect.startMicros())),
         defect.endMicros() == Long.MAX_VALUE ? null : EpochMicros.toInstant(defect.endMicros()));
-  }
-
-  private static EmitterProgress selectNewer(EmitterProgress earlier, EmitterProgress later) {
-    return later.lastSequence() >= earlier.lastSequence() ? later : earlier;
   }
 }

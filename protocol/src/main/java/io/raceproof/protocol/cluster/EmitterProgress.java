@@ -16,4 +16,18 @@ public record EmitterProgress(
     long sealedThroughMicros,
     EmitterLedger ledger,
     long analyzedEvents,
-    List<UnwatchedOperation> unwatched) {}
+    List<UnwatchedOperation> unwatched) {
+  public EmitterProgress withAnalyzedEvents(long eventCount) {
+    return new EmitterProgress(
+        emitterId, lastSequence, sealedThroughMicros, ledger, eventCount, unwatched);
+  }
+
+  /**
+   * Returns the newer progress. An owner that is replaying its receipts reports no analyzed events.
+   */
+  public EmitterProgress mergeWith(EmitterProgress later) {
+    EmitterProgress newer = later.lastSequence >= lastSequence ? later : this;
+    return newer.withAnalyzedEvents(
+        Math.min(newer.ledger.acknowledged(), Math.max(analyzedEvents, later.analyzedEvents)));
+  }
+}
