@@ -53,3 +53,32 @@ processes. The third reproduction is always cold, because a bundle's rerun is.
 
 Following the recorded schedule cannot work on a fixed build, whose commands differ. A rerun repeats the search, which is
 deterministic: gates are taken in path order, not arrival order.
+
+## State in a process
+
+Four flows were each combined with 14 habits of real services, such as lazily loaded settings and sampled logging (model-labelled).
+The first score was 25 of 42 bugs, with no false report on 14 correct flows.
+
+| Failure | Missed | Change |
+|---|---|---|
+| A fresh process loads what production had cached, and the candidate's traces lack it | 12 | The worker fetches that process's earlier read or call from the log |
+| A request waits, with a timeout, for a second one that a solo run never sends | 3 | The wait expires when nothing else can move. Not for two branches of one request, which is still missed |
+| A script that counts requests answers differently in each order, which looked like a lost claim | 1 | No refusal if the request makes its stale write all the same |
+| Every third request flushes a counter, so the fidelity check failed | 1 | It ignores increments and appends to other keys |
+
+For cached values, three designs were weighed. Treating the value as absent if the request still repeats its recorded writes is free,
+but fails whenever the value matters. Keeping rare replies in the agent would cover any age, but costs memory and time in every
+container. A scan of one emitter's batches costs nothing until a replay needs it, and reaches back only as far as retention.
+
+The extra read also shifts the step numbers of later forks, which name the actors when both are branches of one request. A step
+without a recorded counterpart now moves the branch along.
+
+The fix exposed a fault in [noise learning](noise.md): sampled logging added a step to the perturbed run, the preemption point moved,
+and the lost amount itself was taken for noise. A repetition now counts only if its commands ran in the same order.
+
+## Tasks of one request
+
+Fourteen ordering flows on 11 transports gave 36 of 55 bugs and no false report on 99 correct flows. Six misses were tasks that a
+handler starts on an executor, on a thread or by an asynchronous call: branches had no issue order. Giving every unawaited branch one was
+rejected, because a timer that expires an unpaid order would be reported for running before the order is stored. The order now applies
+only where production reversed it.

@@ -6,21 +6,34 @@ import io.raceproof.collector.io.FileDisk;
 import io.raceproof.collector.io.SocketPeerNetwork;
 import io.raceproof.collector.io.SocketProbe;
 import io.raceproof.collector.io.ThreadWorker;
+import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.node.CollectorNode;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.OperationQuery;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A running collector, on real sockets, files and threads. Thread-safe. */
-public final class Collector implements Closeable {
+public final class Collector implements OperationSource, Closeable {
+  private static final long LOOKUP_TIMEOUT_SECONDS = 10;
+
   private final FileDisk disk;
   private final EventLoopScheduler scheduler = new EventLoopScheduler();
   private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+
+  private volatile @Nullable LookupClient lookups;
 
   private Collector(FileDisk disk) {
     this.disk = disk;
@@ -38,6 +51,19 @@ public final class Collector implements Closeable {
     } catch (IOException | RuntimeException e) {
       collector.close();
       throw e;
+    }
+  }
+
+  @Override
+  public List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
+    CompletableFuture<List<Event>> result = new CompletableFuture<>();
+    scheduler.scheduleTask(
+        0, () -> Objects.requireNonNull(lookups).findOperations(query, nearMicros, result));
+    try {
+      return result.orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "a collector did not answer within " + LOOKUP_TIMEOUT_SECONDS + " s", e);
     }
   }
 
@@ -63,6 +89,7 @@ public final class Collector implements Closeable {
     SocketPeerNetwork network = new SocketPeerNetwork(options, scheduler, resolver);
     CollectorNode node = new CollectorNode(options.member(), options.settings(), platform, network);
     DataServer.bindPort(options, scheduler, node, network);
+    lookups = node.getLookupClient();
     node.startTimers();
   }
 

@@ -118,7 +118,8 @@ public final class SandboxCommand implements Callable<Integer> {
     BurstQueue queue = new BurstQueue(corpus.bundles(), burstJobCount);
     long startNanos = System.nanoTime();
     try (SandboxWorker worker =
-        new SandboxWorker("bench", queue, corpus::buggyBuild, sandboxOptions)) {
+        new SandboxWorker(
+            "bench", queue, (query, nearMicros) -> List.of(), corpus::buggyBuild, sandboxOptions)) {
       worker.start();
       List<Verdict> verdicts = queue.awaitVerdicts();
       for (int index = 0; index < verdicts.size(); index++) {

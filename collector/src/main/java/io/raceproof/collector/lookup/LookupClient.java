@@ -6,8 +6,10 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.protocol.witness.PatternUsage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -46,6 +49,15 @@ public final class LookupClient {
         new PeerMessage.LookupRequest(peers.getEpoch(), nextRequestId++, keys, false),
         onResult,
         onFailure);
+  }
+
+  /** Completes {@code result} as {@link OperationSource#findOperations} describes. */
+  public void findOperations(
+      OperationQuery query, long nearMicros, CompletableFuture<List<Event>> result) {
+    startLookup(
+        List.of(LookupKey.ofOperation(query, nearMicros)),
+        found -> result.complete(OperationSearch.selectNearest(found.events(), nearMicros)),
+        () -> findOperations(query, nearMicros, result));
   }
 
   public int getPendingCount() {

@@ -59,7 +59,12 @@ public final class LookupServer {
     }
     Set<LogEntry> entries = new LinkedHashSet<>();
     List<BatchId> unread = new ArrayList<>();
+    List<OperationSearch> searches = new ArrayList<>();
     for (LookupKey key : request.keys()) {
+      if (key.kind() == LookupKey.Kind.OPERATION) {
+        searches.add(new OperationSearch(log, key));
+        continue;
+      }
       List<LogEntry> matches =
           log.findEntries(key.id(), key.fromMicros())
               .filter(entry -> entry.isOwned() || request.includeReplicas())
@@ -78,7 +83,7 @@ public final class LookupServer {
     }
     List<PatternUsage> usages = patternUsages.get();
     worker.submitTask(
-        () -> readEvents(request, entries, unread, usages),
+        () -> readEvents(request, entries, searches, unread, usages),
         reply -> {
           running.remove(id);
           peers.sendMessage(sender, reply);
@@ -92,6 +97,7 @@ public final class LookupServer {
   private PeerMessage.LookupReply readEvents(
       PeerMessage.LookupRequest request,
       Set<LogEntry> entries,
+      List<OperationSearch> searches,
       List<BatchId> unread,
       List<PatternUsage> usages) {
     LongHashSet ids = new LongHashSet();
@@ -128,6 +134,7 @@ public final class LookupServer {
           .limit(MAX_MESSAGE_EVENT_COUNT)
           .forEach(events::add);
     }
+    searches.forEach(search -> events.addAll(search.readMatches()));
     return new PeerMessage.LookupReply(
         request.epoch(), request.requestId(), events, read, unread, usages);
   }

@@ -108,6 +108,10 @@ public final class CollectorNode {
     scheduler.repeatTask(MAINTENANCE_MICROS, this::runMaintenance);
   }
 
+  public LookupClient getLookupClient() {
+    return lookupClient;
+  }
+
   public Ingestor getIngestor() {
     return ingestor;
   }

@@ -107,6 +107,7 @@ final class Samples {
             new Outcome("interleaved", List.of(), List.of(), List.of()),
             List.of(),
             List.of(new Origin(1, SERVICE, "pod", "build-1")),
+            List.of(),
             List.of()));
   }
 

@@ -1,14 +1,17 @@
 package io.raceproof.protocol.finding;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
  * A harm that a replay reproduced: the content of a report, and the schedule that a rerun follows.
  *
  * @param liveServices the processes whose real builds ran
+ * @param borrowedEvents the reads and calls that the replay needed beyond its candidate's traces
  */
 public record Proof(
     Diagnosis diagnosis,
@@ -18,7 +21,26 @@ public record Proof(
     Outcome interleaved,
     List<Outcome> references,
     List<Origin> liveServices,
-    List<StubbedCall> stubbedCalls) {
+    List<StubbedCall> stubbedCalls,
+    List<Event> borrowedEvents) {
+  /** The stored form may omit {@code borrowedEvents}. */
+  public Proof {
+    borrowedEvents = List.copyOf(Objects.requireNonNullElse(borrowedEvents, List.of()));
+  }
+
+  public Proof withBorrowedEvents(List<Event> events) {
+    return new Proof(
+        diagnosis,
+        evidence,
+        actors,
+        schedule,
+        interleaved,
+        references,
+        liveServices,
+        stubbedCalls,
+        events);
+  }
+
   /** Returns the services that ran, starting with those whose steps are part of the harm. */
   public List<String> listServices() {
     return Stream.concat(

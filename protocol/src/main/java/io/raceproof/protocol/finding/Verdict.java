@@ -2,6 +2,8 @@ package io.raceproof.protocol.finding;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.raceproof.protocol.witness.OperationQuery;
+import org.jspecify.annotations.Nullable;
 
 /** The result of replaying one candidate. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "verdict")
@@ -39,6 +41,12 @@ public sealed interface Verdict {
    * The replay could not decide.
    *
    * @param remedy the configuration line or action that would decide it
+   * @param missingOperation what the recording lacks, if that is the reason
    */
-  record Inconclusive(String reason, String remedy) implements Verdict {}
+  record Inconclusive(String reason, String remedy, @Nullable OperationQuery missingOperation)
+      implements Verdict {
+    public Inconclusive(String reason, String remedy) {
+      this(reason, remedy, null);
+    }
+  }
 }

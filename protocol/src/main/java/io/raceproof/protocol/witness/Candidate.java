@@ -3,8 +3,11 @@ package io.raceproof.protocol.witness;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Trace;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * A witness with everything that its replay needs.
@@ -18,6 +21,18 @@ public record Candidate(
     List<Trace> traces,
     List<MissingEvidence> missingEvidence,
     List<PatternUsage> patternUsages) {
+  /** Returns a copy with {@code events} of other traces, which form traces without a root entry. */
+  public Candidate withEvents(List<Event> events) {
+    List<Trace> allTraces = new ArrayList<>(traces);
+    events.stream()
+        .distinct()
+        .collect(
+            Collectors.groupingBy(
+                event -> event.position().traceId(), LinkedHashMap::new, Collectors.toList()))
+        .forEach((traceId, part) -> allTraces.add(new Trace(traceId, part)));
+    return new Candidate(witness, allTraces, missingEvidence, patternUsages);
+  }
+
   public Optional<Trace> findTrace(long traceId) {
     return traces.stream().filter(trace -> trace.traceId() == traceId).findFirst();
   }

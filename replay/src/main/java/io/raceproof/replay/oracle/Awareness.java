@@ -58,7 +58,7 @@ final class Awareness {
               Behavior alone = getBehavior(solo, actor);
               return !actual.responseClasses().equals(alone.responseClasses())
                   || !actual.actions().containsAll(alone.actions())
-                  || hasLostClaim(solo, actor);
+                  || (hasLostClaim(solo, actor) && !writesBackAsIn(solo, actor));
             });
   }
 
@@ -84,6 +84,29 @@ final class Awareness {
                         && isNovel(Behavior.Action.of(call), call.step().actorIndex()))
             .map(OutsideCall::getAddress);
     return Stream.concat(calls, writes).findFirst();
+  }
+
+  /**
+   * Whether the actor makes a read-modify-write of {@code solo} all the same, as after a rate
+   * limiter's script.
+   */
+  private boolean writesBackAsIn(MaskedRun solo, int actor) {
+    Set<String> commands = collectCommands(solo, actor);
+    return commands.containsAll(collectCommands(suspect, actor))
+        && StaleRead.listAll(suspect).stream()
+            .filter(
+                stale -> stale.getReader() == actor && stale.read().getType() == AccessType.READ)
+            .anyMatch(
+                stale ->
+                    stale
+                        .streamLaterWrites(suspect)
+                        .anyMatch(
+                            write ->
+                                write.getType() == AccessType.WRITE
+                                    && write.overlaps(stale.read())))
+        && suspect
+            .streamAccesses(actor)
+            .noneMatch(access -> access.getType() == AccessType.FAILED_CLAIM);
   }
 
   private boolean isNovel(Behavior.Action action, int actor) {

@@ -1,6 +1,7 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.replay.run.Repetition;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
@@ -150,7 +151,11 @@ final class NoiseMask {
    */
   private static List<Difference> listDifferences(Repetition repetition) {
     List<RunStep> steps = repetition.original().steps();
-    if (steps.isEmpty()) {
+    if (steps.isEmpty()
+        || !listSharedCommands(repetition.original(), repetition.perturbed())
+            .equals(listSharedCommands(repetition.perturbed(), repetition.original()))) {
+      // Another interleaving changes real data too.
+
       return List.of();
     }
     Map<String, Event> perturbedEvents = new HashMap<>();
@@ -203,6 +208,17 @@ final class NoiseMask {
                     ? !perturbedWords.contains(masking.apply(word))
                     : !perturbedTexts.contains(masking.apply(word).text))
         .map(word -> new Difference(word, alternativesByName.getOrDefault(word.name, List.of())));
+  }
+
+  /** Lists the step keys of the commands of {@code run} that {@code other} also has. */
+  private static List<String> listSharedCommands(Run run, Run other) {
+    Set<String> otherKeys =
+        other.steps().stream().map(RunStep::stepKey).collect(Collectors.toSet());
+    return run.steps().stream()
+        .filter(step -> step.event().kind() == EventKind.COMMAND)
+        .map(RunStep::stepKey)
+        .filter(otherKeys::contains)
+        .toList();
   }
 
   private static Set<String> collectWriteKeys(Run run) {

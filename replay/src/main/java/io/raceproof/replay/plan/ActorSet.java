@@ -5,6 +5,7 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.run.RunStep;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The requests, deliveries, job runs or branches that a replay interleaves. */
 public sealed interface ActorSet {
@@ -44,6 +45,27 @@ public sealed interface ActorSet {
    * forking it.
    */
   record Branches(Event root, StepPath branch) implements ActorSet {
+    /**
+     * Returns the actors of a run that takes {@code step}, which production did not, as to fill a
+     * cache.
+     */
+    public Branches withExtraStep(Event step) {
+      StepPath path = step.getPath();
+      int stepIndex = path.depth() - 1;
+      if (step.position().traceId() != root.position().traceId()
+          || !branch.isInside(path.getPrefix(stepIndex))
+          || path.getStep(stepIndex) > branch.getStep(stepIndex)
+          || branch.getStep(stepIndex) == StepPath.DETACHED_STEP) {
+        return this;
+      }
+      return new Branches(
+          root,
+          StepPath.of(
+              IntStream.range(0, branch.depth())
+                  .map(index -> branch.getStep(index) + (index == stepIndex ? 1 : 0))
+                  .toArray()));
+    }
+
     @Override
     public List<Event> roots() {
       return List.of(root);

@@ -45,6 +45,11 @@ public final class Recording {
         .ifPresent(publish -> publishesByDelivery.put(delivery.getId(), publish));
   }
 
+  /** Whether it holds single events that an earlier replay of the candidate lacked. */
+  public boolean hasBorrowedEvents() {
+    return tracesById.values().stream().anyMatch(trace -> trace.findRootEntry().isEmpty());
+  }
+
   public List<Trace> listTraces() {
     return List.copyOf(tracesById.values());
   }

@@ -52,6 +52,12 @@ final class Exploration {
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
+    if (options.reuse == ProcessReuse.WARM
+        && plan.recording().hasBorrowedEvents()
+        && !context.testbed().hasFreshProcesses()) {
+      // The replay that lacked those events may have left a wrong value in a cache.
+      context.testbed().restartProcesses();
+    }
     if (options.recordedBuild
         && options.reuse == ProcessReuse.WARM
         && context.testbed().hasFreshProcesses()) {

@@ -90,7 +90,8 @@ final class ProofBuilder {
                         Events.describeRoute(step.event()),
                         step.execution() == RunStep.Execution.BORROWED))
             .distinct()
-            .toList());
+            .toList(),
+        List.of());
   }
 
   private Actor describeActor(int actor) {

@@ -53,10 +53,11 @@ public final class Prover {
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
   public Verdict rerunBundle(Bundle bundle) {
     boolean withThirdActor = bundle.proof().actors().size() > 2;
-    Verdict verdict = prove(bundle.candidate(), false, withThirdActor);
+    Candidate candidate = bundle.candidate().withEvents(bundle.proof().borrowedEvents());
+    Verdict verdict = prove(candidate, false, withThirdActor);
     return verdict instanceof Verdict.Confirmed
         ? new Repartitioning(testbed, stores, declarations)
-            .applyTo(bundle.candidate())
+            .applyTo(candidate)
             .map(moved -> prove(moved, false, withThirdActor))
             .orElse(verdict)
         : verdict;

@@ -1,9 +1,10 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.replay.plan.ActorSet;
-import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
@@ -79,6 +80,15 @@ final class Runner {
   }
 
   /**
+   * Whether a request adds to a metric or a log can depend on sampling, or on a count in memory.
+   */
+  private boolean mustBeRepeated(Access access) {
+    return access.type().isWrite()
+        && (access.resource().overlaps(plan.contested())
+            || (access.type() != AccessType.INCREMENT && access.type() != AccessType.APPEND));
+  }
+
+  /**
    * Checks that the services, given the values that they read in production, make the writes that
    * they made there.
    */
@@ -99,7 +109,9 @@ final class Runner {
           order.stream().flatMap(actor -> plan.eventsByActor().get(actor).stream()).toList()) {
         String stepKey = context.counterparts().getStepKey(event);
         boolean firstWrite =
-            event.kind() == EventKind.COMMAND && Events.isWrite(event) && stepKey.endsWith("#0");
+            event.kind() == EventKind.COMMAND
+                && event.accesses().stream().anyMatch(this::mustBeRepeated)
+                && stepKey.endsWith("#0");
         if (firstWrite
             && rootTraceIds.contains(event.position().traceId())
             && !performed.contains(stepKey)) {

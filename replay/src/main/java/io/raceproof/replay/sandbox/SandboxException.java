@@ -6,16 +6,18 @@ import io.raceproof.protocol.finding.Verdict;
 public final class SandboxException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  private final String reason;
-  private final String remedy;
+  private final transient Verdict.Inconclusive verdict;
 
   public SandboxException(String reason, String remedy) {
-    super(reason);
-    this.reason = reason;
-    this.remedy = remedy;
+    this(new Verdict.Inconclusive(reason, remedy));
+  }
+
+  public SandboxException(Verdict.Inconclusive verdict) {
+    super(verdict.reason());
+    this.verdict = verdict;
   }
 
   public Verdict.Inconclusive toVerdict() {
-    return new Verdict.Inconclusive(reason, remedy);
+    return verdict;
   }
 }

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.RunStep;
@@ -139,11 +140,20 @@ final class MoveFinder {
     }
     moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
     removeBusyWaits(moves);
+    if (moves.size() == (schedule.mode() == Schedule.Mode.SUSPECT ? 0 : unstartedRoots.size())) {
+      timeouts
+          .findStalledWait(gates)
+          .ifPresent(
+              timer ->
+                  moves.add(
+                      new Move(
+                          log.findActor(timer), Move.Readiness.READY, () -> releaseTimer(timer))));
+    }
     if (isOrderAmbiguous(moves)) {
       doubt =
           new Verdict.Inconclusive(
               "Clock uncertainty leaves each request possibly waiting for the other",
-              "synchronize the collectors' clocks");
+              "none: a later occurrence decides it");
     }
     return moves;
   }
@@ -197,11 +207,7 @@ final class MoveFinder {
                 schedule.actorOrder().size() == plan.actors().size()
                     || schedule.actorOrder().contains(plan.actors().getRootActor(index)))
         .mapToObj(roots::get)
-        .filter(
-            root ->
-                !root.operation().response().isEmpty()
-                    && log.getCompletedSteps().stream()
-                        .noneMatch(step -> step.event().getId().equals(root.getId())))
+        .filter(log::isUnanswered)
         .findFirst();
   }
 
@@ -247,12 +253,14 @@ final class MoveFinder {
         reply.orElseThrow(
             () ->
                 new SandboxException(
-                    "The recording has no reply to "
-                        + Events.describeRoute(call)
-                        + " with the arguments that "
-                        + call.origin().service()
-                        + " sends in this schedule",
-                    "add the callee to services, or wait for an occurrence in which production takes this path"));
+                    new Verdict.Inconclusive(
+                        "The recording has no reply to "
+                            + Events.describeRoute(call)
+                            + " with the arguments that "
+                            + call.origin().service()
+                            + " sends in this schedule",
+                        "add the callee to services, or wait for an occurrence in which production takes this path",
+                        OperationQuery.ofCall(call))));
     return new Move(
         actor,
         checkOutsideOrder(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),

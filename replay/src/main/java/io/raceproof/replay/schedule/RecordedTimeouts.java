@@ -4,6 +4,7 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.run.RunStep;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -45,6 +47,26 @@ final class RecordedTimeouts {
 
   private static List<Resource> listKeys(Event event) {
     return event.accesses().stream().map(access -> access.resource().withoutField()).toList();
+  }
+
+  /**
+   * Finds a timed wait of an unanswered request. If nothing else can move, it can only end by
+   * expiring.
+   */
+  Optional<Gate.Timer> findStalledWait(List<Gate> gates) {
+    if (!(context.plan().actors() instanceof ActorSet.Traces actors)) {
+      return Optional.empty();
+    }
+    List<Long> unansweredTraceIds =
+        actors.roots().stream()
+            .filter(log::isUnanswered)
+            .map(root -> root.position().traceId())
+            .toList();
+    return gates.stream()
+        .filter(Gate.Timer.class::isInstance)
+        .map(Gate.Timer.class::cast)
+        .filter(timer -> unansweredTraceIds.contains(timer.traceId()))
+        .min(Comparator.comparing(Gate.Timer::duration));
   }
 
   /** Expires the keys that the waiting {@code command} found expired in production. */

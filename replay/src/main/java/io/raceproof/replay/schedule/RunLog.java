@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** The steps of a run in progress, and which actor each belongs to. Not thread-safe. */
 final class RunLog {
-  private final ActorSet actors;
+  private final Counterparts counterparts;
   private final StepKeys keys = new StepKeys();
   private final List<RunStep> completedSteps = new ArrayList<>();
   private final Map<EventId, RunStep> releasedSteps = new LinkedHashMap<>();
@@ -29,7 +29,10 @@ final class RunLog {
   private final Map<Long, Integer> actorsByDeliveryTrace = new HashMap<>();
   private final Map<Integer, Integer> operationCounts = new HashMap<>();
 
-  RunLog(ActorSet actors) {
+  private ActorSet actors;
+
+  RunLog(ActorSet actors, Counterparts counterparts) {
+    this.counterparts = counterparts;
     this.actors = actors;
   }
 
@@ -76,6 +79,10 @@ final class RunLog {
     releasedSteps.put(event.getId(), step);
     performedKeys.add(step.stepKey());
     operationCounts.merge(actor, 1, Integer::sum);
+    if (actors instanceof ActorSet.Branches branches
+        && counterparts.findRecorded(step.stepKey()).isEmpty()) {
+      actors = branches.withExtraStep(event);
+    }
   }
 
   RunStep addCompletion(Event event) {
@@ -107,6 +114,12 @@ final class RunLog {
       completedSteps.set(index, replacement);
       releasedSteps.replace(step.event().getId(), replacement);
     }
+  }
+
+  /** Whether the recorded entry {@code root} has a response that this run has not yet given. */
+  boolean isUnanswered(Event root) {
+    return !root.operation().response().isEmpty()
+        && completedSteps.stream().noneMatch(step -> step.event().getId().equals(root.getId()));
   }
 
   boolean hasPerformed(String stepKey) {

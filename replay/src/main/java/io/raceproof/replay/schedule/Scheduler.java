@@ -1,10 +1,12 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.store.UnknownRead;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +29,7 @@ public final class Scheduler {
     }
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbed());
     try {
-      RunLog log = new RunLog(context.plan().actors());
+      RunLog log = new RunLog(context.plan().actors(), context.counterparts());
       MoveFinder finder = new MoveFinder(context, schedule, log);
       List<StoreState> states = new ArrayList<>();
       for (int moveCount = 0; ; moveCount++) {
@@ -58,7 +60,7 @@ public final class Scheduler {
           context.seed().findUnknownReads(steps.stream().map(RunStep::event).toList()).stream()
               .filter(read -> !read.incidental())
               .findFirst()
-              .map(read -> new Verdict.Inconclusive(read.reason(), read.remedy()))
+              .map(read -> createDoubt(read, steps))
               .orElse(finder.getDoubt());
       return new RunResult(
           new Run(schedule.actorOrder(), steps, context.stores().snapshotState()),
@@ -68,6 +70,18 @@ public final class Scheduler {
     } finally {
       context.testbed().endRun();
     }
+  }
+
+  private static Verdict.Inconclusive createDoubt(UnknownRead read, List<RunStep> steps) {
+    return new Verdict.Inconclusive(
+        read.reason(),
+        read.remedy(),
+        steps.stream()
+            .map(RunStep::event)
+            .filter(event -> event.getId().equals(read.command()))
+            .map(event -> OperationQuery.ofRead(event.origin(), read.resource()))
+            .findFirst()
+            .orElse(null));
   }
 
   /**

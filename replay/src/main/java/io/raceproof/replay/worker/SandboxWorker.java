@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
@@ -46,6 +47,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   private final String workerId;
   private final ReplayQueue queue;
+  private final OperationSource operations;
   private final Supplier<Configuration> configuration;
   private final Isolation isolation;
   private final List<Sandbox> slots;
@@ -68,10 +70,12 @@ public final class SandboxWorker implements AutoCloseable {
   public SandboxWorker(
       String workerId,
       ReplayQueue queue,
+      OperationSource operations,
       Supplier<Configuration> configuration,
       SandboxOptions options) {
     this.workerId = workerId;
     this.queue = queue;
+    this.operations = operations;
     this.configuration = configuration;
     isolation = options.isolation();
     slots = Stream.generate(() -> new Sandbox(options)).limit(options.slotCount()).toList();
@@ -151,8 +155,14 @@ public final class SandboxWorker implements AutoCloseable {
     try {
       Verdict verdict =
           job.bundle() == null
-              ? slot.proveCandidate(
-                  candidate, configuration.get(), Objects.requireNonNull(provenCauses.get()))
+              ? new CandidateProver(
+                      operations,
+                      extended ->
+                          slot.proveCandidate(
+                              extended,
+                              configuration.get(),
+                              Objects.requireNonNull(provenCauses.get())))
+                  .proveCandidate(candidate)
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {

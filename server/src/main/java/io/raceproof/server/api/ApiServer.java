@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
 import io.raceproof.controller.Controller;
+import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ConfigurationSource;
@@ -50,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
   public record Backend(
       ControlClient control,
       @Nullable Controller controller,
+      OperationSource operations,
       ConfigurationSource configuration,
       BooleanSupplier readiness) {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(8);

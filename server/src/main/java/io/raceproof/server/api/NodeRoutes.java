@@ -4,8 +4,10 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.document.Resources;
+import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlMethod;
 import io.raceproof.server.rpc.NodeClient;
 import java.io.IOException;
@@ -53,6 +55,14 @@ final class NodeRoutes {
         Permission.ADMINISTER);
     routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
     routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);
+    routes.post(CollectorClient.PATH, this::sendOperations, Permission.PEER);
+  }
+
+  private void sendOperations(Context context) throws IOException {
+    CollectorClient.Request request =
+        Json.decodeValue(context.bodyAsBytes(), CollectorClient.Request.class);
+    ApiServer.sendJson(
+        context, backend.operations().findOperations(request.query(), request.nearMicros()));
   }
 
   private void sendReadiness(Context context) throws IOException {

@@ -13,12 +13,16 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.concurrent.PeriodicTask;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
@@ -33,7 +37,9 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +55,8 @@ public final class Node implements AutoCloseable {
   private final NodeOptions options;
   private final ConfigurationSource configuration;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private volatile @Nullable Collector collector;
 
   private Node(NodeOptions options, ConfigurationSource configuration) {
     this.options = options;
@@ -85,12 +93,13 @@ public final class Node implements AutoCloseable {
         new ApiServer(
             new InetSocketAddress(network.bindAddress(), network.apiPort()),
             network.credentials(),
-            new ApiServer.Backend(control, controller, configuration, reporter::isReady)));
+            new ApiServer.Backend(
+                control, controller, this::findOperations, configuration, reporter::isReady)));
     if (member.roles().contains(Role.COLLECTOR)) {
       startCollector(control);
     }
     if (options.sandbox() != null) {
-      startSandboxWorker(control, options.sandbox(), reporter);
+      startSandboxWorker(client, control, options.sandbox(), reporter);
     }
     components.push(
         PeriodicTask.start("node-report", NodeReporter.REPORT_INTERVAL, reporter::sendReport));
@@ -149,7 +158,7 @@ public final class Node implements AutoCloseable {
                 credentials.readToken(TokenKind.EMITTER),
                 credentials.readToken(TokenKind.PEER),
                 DataTls.create(credentials.loadKeyManagers(), credentials.loadTrustManagers()));
-    components.push(
+    Collector started =
         Collector.start(
             new CollectorOptions(
                 options.member(),
@@ -157,11 +166,21 @@ public final class Node implements AutoCloseable {
                 options.dataDirectory().resolve("collector"),
                 options.collector()),
             control.createProxy(CollectorRegistry.class, Duration.ZERO),
-            control.createProxy(CandidateSink.class, Duration.ZERO)));
+            control.createProxy(CandidateSink.class, Duration.ZERO));
+    components.push(started);
+    collector = started;
+  }
+
+  private List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
+    Collector running = collector;
+    if (running == null) {
+      throw new IOException("this node runs no collector");
+    }
+    return running.findOperations(query, nearMicros);
   }
 
   private void startSandboxWorker(
-      ControlClient control, SandboxOptions sandbox, NodeReporter reporter) {
+      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter) {
     reporter.refreshFingerprints();
     components.push(
         PeriodicTask.start(
@@ -172,6 +191,7 @@ public final class Node implements AutoCloseable {
         new SandboxWorker(
             options.member().id(),
             control.createProxy(ReplayQueue.class, Duration.ZERO),
+            new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO)),
             configuration::getConfiguration,
             sandbox);
     components.push(worker);

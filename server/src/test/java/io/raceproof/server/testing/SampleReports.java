@@ -150,7 +150,8 @@ public final class SampleReports {
         createOutcome("Interleaved", key, "9"),
         List.of(createOutcome("A then B", key, "7"), createOutcome("B then A", key, "7")),
         List.of(INVENTORY),
-        List.of(new StubbedCall("POST gateway:443/v1/charges", true)));
+        List.of(new StubbedCall("POST gateway:443/v1/charges", true)),
+        List.of());
   }
 
   public static FindingDetail createDetail(String key) {

@@ -1,0 +1,68 @@
+package io.raceproof.collector.lookup;
+
+import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.LogEntry;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.OperationQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Scans one emitter's batches for an {@link OperationQuery}, which no index covers. */
+final class OperationSearch {
+  private static final int MAX_BATCH_COUNT = 512;
+  private static final int MAX_EVENT_COUNT = 4;
+
+  private final BatchLog log;
+  private final LookupKey key;
+  private final List<LogEntry> entries;
+
+  /** Selects the batches, on the collector's thread. */
+  OperationSearch(BatchLog log, LookupKey key) {
+    this.log = log;
+    this.key = key;
+    entries =
+        log
+            .listEntries(
+                entry ->
+                    entry.isOwned()
+                        && entry.getBatchId().emitterId() == key.emitterId()
+                        && entry.getEventCount() > 0)
+            .stream()
+            .sorted(
+                Comparator.comparingLong(
+                    entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
+            .limit(MAX_BATCH_COUNT)
+            .toList();
+  }
+
+  static List<Event> selectNearest(List<Event> events, long nearMicros) {
+    return events.stream()
+        .distinct()
+        .sorted(
+            Comparator.comparingLong(
+                event -> Math.abs(event.position().startMicros() - nearMicros)))
+        .limit(MAX_EVENT_COUNT)
+        .toList();
+  }
+
+  /** Reads the batches until enough events match, on any thread. */
+  List<Event> readMatches() {
+    OperationQuery query = new OperationQuery(key.emitterId(), key.id());
+    List<Event> matches = new ArrayList<>();
+    for (int index = 0; index < entries.size() && matches.size() < MAX_EVENT_COUNT; index++) {
+      try {
+        Batch batch = log.readBatch(entries.get(index));
+        if (batch != null) {
+          batch.decodeEvents().stream().filter(query::matches).forEach(matches::add);
+        }
+      } catch (FormatException malformed) {
+        // A trace lookup reports the batch if a witness needs it.
+      }
+    }
+    return selectNearest(matches, key.nearMicros());
+  }
+}

@@ -1,0 +1,14 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.OperationQuery;
+import java.io.IOException;
+import java.util.List;
+
+/** The collectors' interface for sandbox workers. Calls block. */
+public interface OperationSource {
+  /**
+   * Returns the few retained events that match {@code query} and are nearest to {@code nearMicros}.
+   */
+  List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException;
+}

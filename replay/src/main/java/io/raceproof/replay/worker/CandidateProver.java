@@ -1,0 +1,53 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.OperationQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays a candidate, and again with each operation that it lacks and the collectors still hold.
+ */
+record CandidateProver(OperationSource operations, Function<Candidate, Verdict> replay) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
+  private static final int MAX_QUERY_COUNT = 6;
+
+  Verdict proveCandidate(Candidate candidate) {
+    List<Event> borrowedEvents = new ArrayList<>();
+    Set<OperationQuery> queries = new HashSet<>();
+    while (true) {
+      Verdict verdict = replay.apply(candidate.withEvents(borrowedEvents));
+      if (verdict instanceof Verdict.Confirmed confirmed) {
+        return new Verdict.Confirmed(confirmed.proof().withBorrowedEvents(borrowedEvents));
+      }
+      OperationQuery query =
+          verdict instanceof Verdict.Inconclusive doubt ? doubt.missingOperation() : null;
+      if (query == null
+          || queries.size() == MAX_QUERY_COUNT
+          || !queries.add(query)
+          || !borrowedEvents.addAll(fetchEvents(query, candidate))) {
+        return verdict;
+      }
+    }
+  }
+
+  private List<Event> fetchEvents(OperationQuery query, Candidate candidate) {
+    try {
+      return operations.findOperations(query, candidate.witness().startMicros()).stream()
+          .filter(event -> candidate.findTrace(event.position().traceId()).isEmpty())
+          .toList();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("cannot fetch the events of {}: {}", query, e.toString());
+      return List.of();
+    }
+  }
+}
