@@ -1,5 +1,6 @@
 package com.example.sandboxed;
 
+import org.springframework.security.crypto.factory.PasswordEncoderFactories;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -92,7 +93,7 @@ public final class SampleService {
           Boolean.toString(
               "Bearer sandbox".equals(exchange.getRequestHeaders().getFirst("Authorization")));
       case "/jwt" -> JwtLibraries.verifyRedactedTokens();
-      case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
+      case "/password", "/changed-password" -> Boolean.toString(PasswordEncoderFactories.createDelegatingPasswordEncoder().matches("redacted", "{noop}" + exchange.getRequestURI().getPath())); case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();

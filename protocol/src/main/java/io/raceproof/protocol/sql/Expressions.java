@@ -1,5 +1,9 @@
 package io.raceproof.protocol.sql;
 
+import java.util.stream.Stream;
+import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import io.raceproof.protocol.sql.StatementModel.Assignment;
 import java.util.List;
 import java.util.Locale;
@@ -56,7 +60,23 @@ final class Expressions {
         : Optional.empty();
   }
 
-  static Operand toOperand(Expression wrapped) {
+  /** Rewrites {@code a = 1 OR a = 2} as {@code a IN (1, 2)}. */
+static Optional<Expression> toInList(Expression disjunction) {
+ List<Expression> terms = streamDisjuncts(disjunction).toList();
+ ExpressionList<Expression> values = new ExpressionList<>();
+ if (!(terms.get(0) instanceof EqualsTo first)) { return Optional.empty(); }
+ for (Expression term : terms) {
+  if (!(term instanceof EqualsTo equality) || !equality.getLeftExpression().toString().equals(first.getLeftExpression().toString())) { return Optional.empty(); }
+  values.add(equality.getRightExpression());
+ }
+ return Optional.of(new InExpression(first.getLeftExpression(), values));
+}
+
+private static Stream<Expression> streamDisjuncts(Expression expression) {
+ return unwrapExpression(expression) instanceof OrExpression or ? Stream.concat(streamDisjuncts(or.getLeftExpression()), streamDisjuncts(or.getRightExpression())) : Stream.of(unwrapExpression(expression));
+}
+
+static Operand toOperand(Expression wrapped) {
     Expression expression = unwrapExpression(wrapped);
     if (expression instanceof LongValue slot) {
       return Operand.ofSlot((int) slot.getValue());

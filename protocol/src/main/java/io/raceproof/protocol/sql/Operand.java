@@ -8,7 +8,7 @@ public record Operand(int slotIndex, boolean negated, SqlValue constant) {
     return new Operand(slotIndex, false, SqlValue.UNKNOWN);
   }
 
-  static Operand ofConstant(SqlValue value) {
+  public static Operand ofConstant(SqlValue value) {
     return new Operand(-1, false, value);
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.protocol.sql;
 
+import java.util.stream.IntStream;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import static io.raceproof.protocol.sql.Expressions.normalizeName;
 import static io.raceproof.protocol.sql.Expressions.toOperand;
 import static io.raceproof.protocol.sql.Expressions.unwrapExpression;
@@ -29,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryScope {
   private static final Map<String, Operator> OPERATORS =
       Map.of(
-          "=",
-          Operator.EQUAL,
+          "=", Operator.EQUAL, "<=>", Operator.EQUAL,
           "<>",
           Operator.NOT_EQUAL,
           "!=",
@@ -141,6 +142,10 @@ final class QueryScope {
 
   /** Returns whether the model expresses {@code conjunct} exactly. */
   private boolean addConjunct(Expression conjunct) {
+ if (conjunct instanceof OrExpression) { return Expressions.toInList(conjunct).map(this::addConjunct).orElse(false); }
+ if (conjunct instanceof InExpression in && !in.isNot() && unwrapExpression(in.getLeftExpression()) instanceof ExpressionList<?> tuple) {
+  return addComparison(tuple, Operator.EQUAL, unwrapExpression(in.getRightExpression()));
+ }
     if (conjunct instanceof ComparisonOperator comparison) {
       Operator operator = OPERATORS.get(comparison.getStringExpression());
       return operator != null
@@ -177,7 +182,11 @@ final class QueryScope {
   }
 
   private boolean addComparison(Expression left, Operator operator, Expression right) {
-    if (left instanceof Column first && right instanceof Column second) {
+    // Hibernate compares a composite key as a tuple.
+if (left instanceof ExpressionList<?> columns && right instanceof ExpressionList<?> values) {
+ return operator == Operator.EQUAL && columns.size() == values.size() && IntStream.range(0, columns.size()).allMatch(index -> addComparison(columns.get(index), operator, values.get(index)));
+}
+if (left instanceof Column first && right instanceof Column second) {
       JoinCondition join = new JoinCondition(resolveColumn(first), resolveColumn(second));
       boolean resolved =
           operator == Operator.EQUAL

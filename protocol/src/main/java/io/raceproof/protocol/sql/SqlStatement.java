@@ -1,5 +1,6 @@
 package io.raceproof.protocol.sql;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -19,7 +20,19 @@ public record SqlStatement(String template, List<SqlValue> values) {
     return slotIndex < values.size() ? values.get(slotIndex) : SqlValue.UNKNOWN;
   }
 
-  /** Renders the statement with its values in place. */
+  /** Returns the statements that semicolons separate in this text. */
+public List<SqlStatement> splitStatements() {
+ List<SqlStatement> parts = new ArrayList<>();
+ int slotIndex = 0;
+ for (String text : template.split(";", -1)) {
+  int slotCount = (int) text.chars().filter(character -> character == '?').count();
+  if (!text.isBlank()) { parts.add(new SqlStatement(text.strip(), values.subList(slotIndex, slotIndex + slotCount))); }
+  slotIndex += slotCount;
+ }
+ return parts;
+}
+
+/** Renders the statement with its values in place. */
   @Override
   public String toString() {
     Iterator<SqlValue> remaining = values.iterator();

@@ -32,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class StatementParser {
   private static final int MAX_TEMPLATE_LENGTH = 64 * 1024;
 
-  /** JSqlParser's complex mode takes time exponential in the nesting depth. */
-  private static final int MAX_COMPLEX_NESTING_DEPTH = 6;
-
-  private static final int MAX_NESTING_DEPTH = 24;
-
   private static final List<KeywordRule> KEYWORD_RULES =
       List.of(
           new KeywordRule(".*;.*", Kind.UNPARSED),
@@ -46,8 +41,7 @@ final class StatementParser {
           new KeywordRule("(rollback|abort)( work| transaction)?", Kind.ROLLBACK),
           new KeywordRule("savepoint .*", Kind.SAVEPOINT),
           new KeywordRule(
-              "(set|show|reset|release|discard)\\b.*|select (\\?|'\\?'|@@[\\w.]+|current_\\w+(\\(\\))?|(now|version|database|last_insert_id|lastval)\\(\\))( from dual)?|",
-              Kind.SESSION),
+              "(set|show|reset|release|discard)\\b.*|select \\?|",Kind.SESSION),
           // Hibernate emulates a sequence on MySQL with a table that has the one column next_val.
           new KeywordRule(
               "select (nextval ?\\(|next value for |next_val as id_val from ).*|update \\S+ set next_val ?= ?\\? where next_val ?= ?\\?",
@@ -55,7 +49,13 @@ final class StatementParser {
   private static final Pattern ADVISORY_LOCK =
       Pattern.compile("(?i)\\b(pg_\\w*advisory\\w+|get_lock|release_lock) ?\\(");
 
-  private final ModelBuilder model = new ModelBuilder();
+  private static final Pattern UNKNOWN_FUNCTION = Pattern.compile("""
+          (?ix) \\b(?!(concat | current_\\w+ | currval | database | found_rows | gen_random_uuid | last_insert_id
+            | lastval | now | replace | row_count | set_config | sysdate | unix_timestamp | uuid | version)\\b)
+          \\w+["`]?\\x20?\\(
+          """);
+
+private final ModelBuilder model = new ModelBuilder();
   private final QueryScope scope = new QueryScope(model, null);
 
   private StatementParser() {}
@@ -73,48 +73,19 @@ final class StatementParser {
       StatementModel parsed =
           new StatementParser()
               .interpretStatement(
-                  parseSyntax(numberSlots(template)),
+                  SqlSyntax.parseTemplate(template),
                   template.regionMatches(true, 0, "replace ", 0, 8));
-      // A query without a table calls a function, which may write.
-      return parsed.scans().isEmpty() && !ADVISORY_LOCK.matcher(template).find()
-          ? StatementModel.ofKind(Kind.UNPARSED)
+      return parsed.kind() == Kind.SELECT && parsed.scans().isEmpty() && !ADVISORY_LOCK.matcher(template).find() ? StatementModel.ofKind(classifyFunctionCalls(template))
           : parsed;
     } catch (ParseException | RuntimeException | StackOverflowError unsupported) {
       return StatementModel.ofKind(Kind.UNPARSED);
     }
   }
 
-  /** Replaces each slot with its index, and MySQL's variants of a clause with the usual one. */
-  private static String numberSlots(String template) {
-    StringBuilder sql = new StringBuilder();
-    int slotIndex = 0;
-    for (int index = 0; index < template.length(); index++) {
-      char character = template.charAt(index);
-      if (character == '?') {
-        sql.append(' ').append(slotIndex++).append(' ');
-      } else {
-        sql.append(character);
-      }
-    }
-    return sql.toString()
-        .replaceFirst("(?i)^replace ", "insert ")
-        .replaceFirst("(?i) lock in share mode", " for share");
-  }
-
-  private static Statement parseSyntax(String sql) throws ParseException {
-    int depth = CCJSqlParserUtil.getNestingDepth(sql);
-    if (depth > MAX_NESTING_DEPTH) {
-      throw new ParseException("nesting depth " + depth + " exceeds " + MAX_NESTING_DEPTH);
-    }
-    try {
-      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(false).Statement();
-    } catch (ParseException e) {
-      if (depth > MAX_COMPLEX_NESTING_DEPTH) {
-        throw e;
-      }
-      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(true).Statement();
-    }
-  }
+/** A query without a table may call a routine that writes. */
+private static Kind classifyFunctionCalls(String template) {
+ return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
+}
 
   private StatementModel interpretStatement(Statement statement, boolean replacesRows) {
     if (statement instanceof Select select) {

@@ -41,6 +41,14 @@ class SqlClassifierTest {
       select n from stock where id=7 lock in share mode | READ stock:id=7
       select u.id from users u where u.name='a' fetch first 1 rows only | READ users:name=a
       SELECT l.sku FROM orders o JOIN lines l ON l.order_id = o.id WHERE o.id = 9 | READ orders:id=9; READ lines:order_id=9
+      UPDATE stock SET number = number - 1 WHERE uuid = 'a'::uuid | INCREMENT stock:uuid=a
+      INSERT INTO returns (key, year) VALUES ('a', 2027) | APPEND returns:key=a; APPEND returns:year=2027
+      SELECT year(at), extract(year from at) FROM settings WHERE key = cast('a' as uuid) AND at > now() - interval 1 year FOR KEY SHARE | READ settings:key=a
+      SELECT n FROM stock WHERE (id = 1 OR id = 2) | READ stock:id=1; READ stock:id=2
+      SELECT n FROM stock WHERE id = 1 OR sku = 2 | READ stock:*
+      SELECT n FROM stock WHERE BINARY sku = 'a' | READ stock:sku=a
+      SELECT n FROM t WHERE (a, b) IN ((1, 2)) | READ t:a=1,b=2; READ t:a=1; READ t:b=2
+      INSERT INTO t () VALUES () | APPEND t:*
       """)
   void classifiesStatement(String sql, String expected) {
     assertThat(String.join("; ", classify(Kind.AUTOCOMMIT, sql, ONE_ROW))).isEqualTo(expected);
@@ -60,6 +68,7 @@ class SqlClassifierTest {
       WITH moved AS (DELETE FROM a RETURNING *) SELECT * FROM moved | UNPARSED
       SELECT FROM WHERE ( | UNPARSED
       /* ping */ SELECT 1; | SESSION
+      SELECT LAST_INSERT_ID() AS id, @@identity, 'x' FROM dual | SESSION
       select nextval('orders_seq') | SEQUENCE
       SELECT pg_advisory_xact_lock(?) | SELECT
       ROLLBACK TO SAVEPOINT a | ROLLBACK_TO_SAVEPOINT

@@ -5,13 +5,13 @@ import io.raceproof.protocol.finding.ScheduleStep;
 import java.util.List;
 import java.util.Optional;
 
-/** Two actors each replace a collection by deleting and refilling it, and it ends as a mixture. */
+/** Two actors each replace a collection by deleting and refilling it, and it ends as a mixture. In SQL, clearing a flag in all of its rows counts as deleting. */
 final class TornReplacementRule implements HarmRule {
   @Override
   public Optional<Judgment> evaluate(Comparison comparison) {
     MaskedRun suspect = comparison.suspect();
     List<StepAccess> deletions =
-        suspect.streamAccesses().filter(suspect::startsReplacement).toList();
+        suspect.streamAccesses().filter(access -> suspect.startsReplacement(access) || InsertedRows.supersedesRows(suspect, access)).toList();
     return HarmRule.selectMostSevere(
         deletions.stream()
             .flatMap(
@@ -31,7 +31,7 @@ final class TornReplacementRule implements HarmRule {
   private static Optional<Judgment> judgeDeletions(
       Comparison comparison, StepAccess first, StepAccess second) {
     return comparison
-        .findWrongCell(cell -> comparison.suspect().coversCell(first, cell))
+        .findWrongCell(cell -> comparison.suspect().coversCell(first, cell) || InsertedRows.coversNewRow(first, cell))
         .map(cell -> diagnoseMixture(comparison, first, second, cell));
   }
 

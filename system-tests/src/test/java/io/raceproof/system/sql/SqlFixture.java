@@ -40,7 +40,7 @@ abstract class SqlFixture {
         password VARCHAR(40), premium BOOLEAN NOT NULL, joined_at TIMESTAMP(6) NOT NULL,
         tier VARCHAR(8) NOT NULL CHECK (tier IN ('gold', 'basic')));
       CREATE TABLE orders (id SERIAL PRIMARY KEY, customer_id BIGINT NOT NULL,
-        amount DECIMAL(10, 2) NOT NULL, status VARCHAR(8) NOT NULL,
+        amount DECIMAL(10, 2) NOT NULL, status VARCHAR(8) NOT NULL, archived BOOLEAN DEFAULT false,
         FOREIGN KEY (customer_id) REFERENCES customers (id));
       CREATE TABLE stock (id SERIAL PRIMARY KEY, sku VARCHAR(8) NOT NULL UNIQUE,
         quantity INT NOT NULL CHECK (quantity >= 0), reserved INT NOT NULL);
@@ -83,7 +83,7 @@ abstract class SqlFixture {
         "DELETE FROM stock",
         "DELETE FROM notes",
         "INSERT INTO customers VALUES (5, 'ann@shop', 'hunter22', true, '2027-01-02 03:04:05.25', 'gold')",
-        "INSERT INTO orders VALUES (1001, 5, 10.50, 'open'), (1002, 5, 20, 'open'), (1003, 5, 7, 'void')",
+        "INSERT INTO orders VALUES (1001, 5, 10.50, 'open', false), (1002, 5, 20, 'open', false), (1003, 5, 7, 'void', true)",
         "INSERT INTO stock VALUES (7, 'A', 4, 1), (8, 'B', 9, 0)");
   }
 
@@ -167,6 +167,6 @@ abstract class SqlFixture {
         + "://127.0.0.1:"
         + port
         + "/shop"
-        + (product.equals("mariadb") ? "?sslMode=disable" : "");
+        + "?allowMultiQueries=true" + (product.equals("mariadb") ? "&sslMode=disable" : "");
   }
 }

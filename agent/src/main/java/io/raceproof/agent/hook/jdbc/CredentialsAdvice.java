@@ -4,6 +4,7 @@ import static io.raceproof.agent.hook.jdbc.DriverAdvice.CONNECT;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.MARIADB;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.MARIADB_4;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.MYSQL;
+import static io.raceproof.agent.hook.jdbc.DriverAdvice.MYSQL_5;
 import static io.raceproof.agent.hook.jdbc.DriverAdvice.POSTGRESQL;
 
 import io.raceproof.agent.context.AgentRuntime;
@@ -17,7 +18,7 @@ final class CredentialsAdvice {
   private CredentialsAdvice() {}
 
   @Advice.Before(
-      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL, MYSQL_5},
       method = CONNECT,
       optional = true,
       replaceArgument = 1)

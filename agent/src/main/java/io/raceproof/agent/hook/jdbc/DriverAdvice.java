@@ -24,7 +24,7 @@ final class DriverAdvice {
   static final String POSTGRESQL = "org.postgresql.Driver";
   static final String MARIADB = "org.mariadb.jdbc.Driver";
   static final String MARIADB_4 = "org.mariadb.jdbc.NonRegisteringDriver";
-  static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver";
+  static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver"; static final String MYSQL_5 = "com.mysql.jdbc.NonRegisteringDriver";
 
   /** In MariaDB's driver, this is a bridge to a method whose return type no proxy can have. */
   static final String CONNECT =
@@ -33,7 +33,7 @@ final class DriverAdvice {
   private DriverAdvice() {}
 
   @Advice.Before(
-      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL, MYSQL_5},
       method = CONNECT,
       optional = true,
       replaceArgument = 0)
@@ -58,7 +58,7 @@ final class DriverAdvice {
   }
 
   @Advice.After(
-      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL},
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL, MYSQL_5},
       method = CONNECT,
       optional = true)
   static @Nullable Connection wrapConnection(

@@ -57,11 +57,10 @@ final class ResultCapture {
     if (returned instanceof ResultSet || Objects.equals(returned, true)) {
       SqlResult result =
           copyRows(returned instanceof ResultSet rows ? rows : source.getResultSet());
-      return List.of(
-          first.withResult(
-              first.model().kind().isWrite() && !result.truncated()
-                  ? result.withUpdateCount(result.rows().size())
-                  : result));
+      // Only the application may advance to the results of a string's later statements.
+List<Execution> executions = new ArrayList<>(expected);
+executions.set(0, first.withResult(first.model().kind().isWrite() && !result.truncated() ? result.withUpdateCount(result.rows().size()) : result));
+return executions;
     }
     long[] counts =
         failure instanceof BatchUpdateException partial

@@ -41,7 +41,7 @@ final class StatementHandler extends Delegate {
   @Nullable Object handleCall(Object proxy, DriverCall call) throws Throwable {
     return switch (call.getName()) {
       case "execute", "executeQuery", "executeUpdate", "executeLargeUpdate" ->
-          session.executeStatements(List.of(bindStatement(call)), statement, call);
+          session.executeStatements(splitWrites(bindStatement(call)), statement, call);
       case "executeBatch", "executeLargeBatch" -> {
         List<SqlStatement> statements = List.copyOf(batch);
         batch.clear();
@@ -59,7 +59,13 @@ final class StatementHandler extends Delegate {
     };
   }
 
-  private void noteCall(DriverCall call) {
+  /** Treats several writes in one string as a batch. */
+private static List<SqlStatement> splitWrites(SqlStatement script) {
+ List<SqlStatement> parts = script.template().indexOf(';') < 0 ? List.of() : script.splitStatements();
+ return !parts.isEmpty() && parts.size() <= Transaction.MAX_STATEMENT_COUNT && parts.stream().allMatch(part -> Templates.getModel(part).kind().isWrite()) ? parts : List.of(script);
+}
+
+private void noteCall(DriverCall call) {
     if (call.getName().equals("addBatch")) {
       if (batch.size() < Transaction.MAX_STATEMENT_COUNT) {
         batch.add(bindStatement(call));

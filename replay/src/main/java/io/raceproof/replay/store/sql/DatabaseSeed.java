@@ -58,6 +58,7 @@ final class DatabaseSeed {
       rowsByTable.put(entry.getKey(), database.readRows(entry.getKey()));
     }
     database.advanceSequences();
+
   }
 
   /**

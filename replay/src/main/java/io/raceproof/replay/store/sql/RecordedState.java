@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.sql;
 
+import java.util.LinkedHashMap;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.StatementModel;
 import io.raceproof.protocol.sql.TableScan;
@@ -18,7 +19,7 @@ final class RecordedState {
   private final Timeline timeline;
   private final List<RowHistory> rows = new ArrayList<>();
   private final List<BoundScan> observedScans = new ArrayList<>();
-  private final List<BoundScan> completeScans = new ArrayList<>();
+  private final Map<BoundScan, BoundStatement> completeScans = new LinkedHashMap<>();
   private final List<BoundStatement> observedStatements = new ArrayList<>();
   private final List<BoundStatement> replayedStatements = new ArrayList<>();
   private int lastSerialNumber;
@@ -52,7 +53,7 @@ final class RecordedState {
             && innerCount == 1
             && scan.scan().exact()
             && (scan.scan().role() != TableScan.Role.OUTER || !scan.listLookups().isEmpty())) {
-          completeScans.add(scan);
+          completeScans.putIfAbsent(scan, statement);
         }
       }
     }
@@ -123,16 +124,21 @@ final class RecordedState {
    */
   RowHistory addObservedRow(Table table, Row cells, BoundStatement reader) {
     RowHistory row = addRow(table, cells, reader);
-    if (completeScans.stream()
+    if (completeScans.keySet().stream()
         .anyMatch(earlier -> earlier.table().equals(table) && earlier.matches(cells))) {
       row.markInserted(reader);
     }
     return row;
   }
 
-  /** Whether all rows that {@code scan} may select are known. */
+  /** Keeps each partly known row out of the complete results that it was not in. */
+void excludeUnselectedRows() {
+ completeScans.forEach((scan, reader) -> listSeedRows(scan.table()).forEach(row -> row.excludeFrom(scan, reader)));
+}
+
+/** Whether all rows that {@code scan} may select are known. */
   boolean isComplete(BoundScan scan) {
-    return completeScans.stream().anyMatch(complete -> complete.covers(scan));
+    return completeScans.keySet().stream().anyMatch(complete -> complete.covers(scan));
   }
 
   /**
@@ -144,7 +150,7 @@ final class RecordedState {
             scan ->
                 scan.table().equals(table)
                     && scan.matches(row)
-                    && (completeScans.contains(scan) || !scan.listLookups().isEmpty()));
+                    && (completeScans.containsKey(scan) || !scan.listLookups().isEmpty()));
   }
 
   RowHistory addRow(Table table, Row cells, BoundStatement reader) {

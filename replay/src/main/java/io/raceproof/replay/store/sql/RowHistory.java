@@ -24,7 +24,7 @@ final class RowHistory {
   private final Timeline timeline;
   private final Map<String, SqlValue> initialCells = new HashMap<>();
   private final List<BoundStatement> writes = new ArrayList<>();
-  private Row placeholders = Row.EMPTY;
+  private final List<BoundScan> failedFilters = new ArrayList<>(); private Row placeholders = Row.EMPTY;
   private @Nullable BoundStatement insert;
   private boolean preexisting = true;
 
@@ -57,7 +57,20 @@ final class RowHistory {
     placeholders = placeholders.withDefaults(values);
   }
 
-  /** Whether the row belongs in the seed. */
+  /** Notes that {@code scan} did not select this row, unless its cells already decide that. */
+void excludeFrom(BoundScan scan, BoundStatement reader) {
+ Row cells = applyWrites(getSeedRow(), reader);
+ if (getExistence(reader) == Visibility.VISIBLE && scan.mayMatch(cells) && !scan.matches(cells) && !scan.matches(getSeedRow())) {
+  addPlaceholders(Placeholders.failFilter(scan.omitKnownColumns(cells)));
+  BoundScan failed = scan.omitKnownColumns(getVisibleRow(reader));
+  if (!failed.mayMatch(getSeedRow())) { failedFilters.add(failed); }
+ }
+}
+
+/** Whether the recording shows that the initial row fails {@code scan}, although not by which value. */
+boolean isExcludedFrom(BoundScan scan) { return failedFilters.stream().anyMatch(filter -> filter.covers(scan)); }
+
+/** Whether the row belongs in the seed. */
   boolean isPreexisting() {
     return preexisting;
   }
@@ -76,21 +89,7 @@ final class RowHistory {
   Stream<Row> streamVersions() {
     return Stream.concat(
         Stream.of(getSeedRow()),
-        writes.stream()
-            .map(
-                write ->
-                    new Row(
-                        write.getModel().assignments().stream()
-                            .filter(assignment -> assignment.mode() == Assignment.Mode.SET)
-                            .collect(
-                                Collectors.toMap(
-                                    Assignment::column,
-                                    assignment ->
-                                        assignment
-                                            .operand()
-                                            .getValue(write.execution().statement()),
-                                    (first, last) -> last)))));
-  }
+writes.stream().map(BoundStatement::getAssignedCells)); }
 
   boolean isAssigned(Predicate<String> isColumn) {
     return writes.stream()

@@ -1,5 +1,7 @@
 package io.raceproof.replay.store.sql;
 
+import java.util.regex.Matcher;
+import io.raceproof.protocol.sql.SqlValue;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.replay.store.sql.Table.Fallback;
@@ -22,7 +24,8 @@ final class SchemaReader {
   private static final Pattern MIGRATION_TABLE =
       Pattern.compile(".*flyway.*|.*schema_history|schema_version|databasechangelog.*");
 
-  private static final String SEQUENCE_COLUMN = "next_val";
+  private static final Pattern CONSTANT = Pattern.compile("b?'([^']*)'(?:::.*)?|(-?[\\d.]+)|(true|false)");
+private static final String SEQUENCE_COLUMN = "next_val";
 
   private final SqlServer server;
   private final Connection connection;
@@ -92,7 +95,7 @@ final class SchemaReader {
                   column.getInt("DATA_TYPE"),
                   toLowerCase(column.getString("TYPE_NAME")),
                   (int) Math.min(Integer.MAX_VALUE, column.getLong("COLUMN_SIZE")),
-                  readFallback(column),
+                  readFallback(column), readDefaultValue(column),
                   ownConstraints));
         }
       }
@@ -114,7 +117,13 @@ final class SchemaReader {
     return "YES".equals(column.getString("IS_NULLABLE")) ? Fallback.NULL : Fallback.NONE;
   }
 
-  private List<List<String>> readUniqueKeys(String schema, String table) throws SQLException {
+  private static SqlValue readDefaultValue(ResultSet column) throws SQLException {
+ Matcher constant = CONSTANT.matcher(requireNonNullElse(column.getString("COLUMN_DEF"), ""));
+ if (!constant.matches()) { return readFallback(column) == Fallback.NULL ? SqlValue.NULL : SqlValue.UNKNOWN; }
+ return constant.group(3) != null ? SqlValue.ofBoolean(constant.group(3).equals("true")) : SqlValue.ofText(requireNonNullElse(constant.group(1), constant.group(2)));
+}
+
+private List<List<String>> readUniqueKeys(String schema, String table) throws SQLException {
     Map<String, Set<String>> keys = new LinkedHashMap<>();
     for (List<String> column :
         readFields(metadata.getPrimaryKeys(catalog, schema, table), "COLUMN_NAME")) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.store.sql;
 
+import java.util.Comparator;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.sql.SqlRequest;
 import io.raceproof.protocol.sql.SqlResult;
@@ -60,7 +61,7 @@ final class SeedDerivation {
     derivation.observeContext(earlier, true);
     derivation.observeContext(later, false);
     derivation.observeAggregates();
-    return derivation.state;
+    derivation.state.excludeUnselectedRows(); return derivation.state;
   }
 
   /**
@@ -146,7 +147,9 @@ final class SeedDerivation {
   }
 
   private void observeAggregates() {
-    aggregates.forEach(query -> AggregateRows.addMissingRows(state, query));
+    // The rows of a narrow aggregate count towards a broader one.
+aggregates.sort(Comparator.comparingInt(query -> -query.getTarget().conditions().size()));
+aggregates.forEach(query -> AggregateRows.addMissingRows(state, query));
     aggregates.clear();
   }
 

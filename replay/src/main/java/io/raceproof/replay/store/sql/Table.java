@@ -1,5 +1,7 @@
 package io.raceproof.replay.store.sql;
 
+import io.raceproof.protocol.sql.SqlValue;
+import java.util.stream.Collectors;
 import io.raceproof.protocol.sql.SqlKeys;
 import java.util.List;
 
@@ -21,7 +23,10 @@ record Table(
     return columns.stream().map(Column::name).toList();
   }
 
-  boolean hasColumn(String columnName) {
+  /** Returns the cells that a row gets if its INSERT omits them, where they are constants. */
+Row getDefaults() { return new Row(columns.stream().collect(Collectors.toMap(Column::name, Column::defaultValue))); }
+
+boolean hasColumn(String columnName) {
     return columns.stream().anyMatch(column -> column.name.equals(columnName));
   }
 
@@ -59,7 +64,7 @@ record Table(
       int type,
       String typeName,
       int size,
-      Fallback fallback,
+      Fallback fallback, SqlValue defaultValue,
       List<String> constraints) {}
 
   /** What a column holds if an INSERT omits it. */
