@@ -1,6 +1,5 @@
 package com.example.sandboxed;
 
-import org.springframework.security.crypto.factory.PasswordEncoderFactories;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -30,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.sample.Backoff;
+import org.springframework.security.crypto.factory.PasswordEncoderFactories;
 
 /** An ordinary service with one endpoint for each way of waiting that a sandbox must control. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -93,7 +93,11 @@ public final class SampleService {
           Boolean.toString(
               "Bearer sandbox".equals(exchange.getRequestHeaders().getFirst("Authorization")));
       case "/jwt" -> JwtLibraries.verifyRedactedTokens();
-      case "/password", "/changed-password" -> Boolean.toString(PasswordEncoderFactories.createDelegatingPasswordEncoder().matches("redacted", "{noop}" + exchange.getRequestURI().getPath())); case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
+      case "/password", "/changed-password" ->
+          Boolean.toString(
+              PasswordEncoderFactories.createDelegatingPasswordEncoder()
+                  .matches("redacted", "{noop}" + exchange.getRequestURI().getPath()));
+      case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();

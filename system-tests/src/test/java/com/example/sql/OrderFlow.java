@@ -21,7 +21,8 @@ public enum OrderFlow {
   LISTED_REMARK(false, "x VARCHAR(40)"),
   REMARK_WITH_AMOUNT(false, "amount BIGINT, y VARCHAR(9)"),
   LISTED_TRANSITION(false, "x INT, y INT"),
-  DEFAULT_FLAG(true, "x BOOLEAN"), UNINDEXED_ROW(true, "x BIGINT"),
+  DEFAULT_FLAG(true, "x BOOLEAN"),
+  UNINDEXED_ROW(true, "x BIGINT"),
   /** Correct only because of a unique index, which {@link #listProductionStatements} adds. */
   UNIQUE_ROW(false, "x BIGINT");
 
@@ -80,7 +81,11 @@ public enum OrderFlow {
           tables.insertUnlessPresent("INSERT INTO @rows (parent, x) VALUES (?, ?)", id, total);
         }
       }
-      case DEFAULT_FLAG -> { tables.execute("UPDATE @rows SET x = false WHERE parent = ?", id); tables.execute("INSERT INTO @rows (parent, x) VALUES (?, true)", id); } case PAYMENT, DEFAULTED_PAYMENT -> advanceOrder(tables, id, order, "x", "" + total);
+      case DEFAULT_FLAG -> {
+        tables.execute("UPDATE @rows SET x = false WHERE parent = ?", id);
+        tables.execute("INSERT INTO @rows (parent, x) VALUES (?, true)", id);
+      }
+      case PAYMENT, DEFAULTED_PAYMENT -> advanceOrder(tables, id, order, "x", "" + total);
       case LISTED_SHIPMENT -> advanceOrder(tables, id, order, "x", "'" + order.get(2) + "'");
       case LISTED_REFUND -> advanceOrder(tables, id, order, "x, y", total + ", 'refund'");
       case LISTED_REMARK -> advanceOrder(tables, id, order, "x", "'marked as paid'");

@@ -16,7 +16,8 @@ public final class Hooks {
               "org.mariadb.jdbc.Driver",
               "org.mariadb.jdbc.NonRegisteringDriver",
               "org.mariadb.jdbc.MariaDb",
-              "com.mysql.cj.jdbc.NonRegisteringDriver", "com.mysql.jdbc.NonRegisteringDriver"),
+              "com.mysql.cj.jdbc.NonRegisteringDriver",
+              "com.mysql.jdbc.NonRegisteringDriver"),
           Hook.forBootstrap(
               "jdk-concurrent",
               ROOT + "concurrent",
@@ -59,12 +60,18 @@ public final class Hooks {
           Hook.forLibrary("grpc", ROOT + "grpc", "io.grpc.internal.", "io.grpc.Deadline"),
           Hook.forBootstrap(
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),
-          Hook.forBootstrap("spring-password", ROOT + "password", "org.springframework.security.crypto."), Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
+          Hook.forBootstrap(
+              "spring-password", ROOT + "password", "org.springframework.security.crypto."),
+          Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(
               "unsupported",
               ROOT + "unsupported",
-              "oracle.jdbc.driver.OracleDriver", "com.microsoft.sqlserver.jdbc.SQLServerDriver", "org.h2.Driver", "org.sqlite.JDBC", "io.undertow.",
+              "oracle.jdbc.driver.OracleDriver",
+              "com.microsoft.sqlserver.jdbc.SQLServerDriver",
+              "org.h2.Driver",
+              "org.sqlite.JDBC",
+              "io.undertow.",
               "org.springframework.web.reactive.",
               "reactor.netty.",
               "org.apache.hc.client5.http.impl.async.",

@@ -1,13 +1,10 @@
 package io.raceproof.protocol.sql;
 
-import java.util.stream.Stream;
-import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
-import net.sf.jsqlparser.expression.operators.relational.InExpression;
-import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import io.raceproof.protocol.sql.StatementModel.Assignment;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.CastExpression;
@@ -19,7 +16,10 @@ import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.StringValue;
 import net.sf.jsqlparser.expression.operators.arithmetic.Addition;
 import net.sf.jsqlparser.expression.operators.arithmetic.Subtraction;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
+import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
 import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.schema.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -61,22 +61,33 @@ final class Expressions {
   }
 
   /** Rewrites {@code a = 1 OR a = 2} as {@code a IN (1, 2)}. */
-static Optional<Expression> toInList(Expression disjunction) {
- List<Expression> terms = streamDisjuncts(disjunction).toList();
- ExpressionList<Expression> values = new ExpressionList<>();
- if (!(terms.get(0) instanceof EqualsTo first)) { return Optional.empty(); }
- for (Expression term : terms) {
-  if (!(term instanceof EqualsTo equality) || !equality.getLeftExpression().toString().equals(first.getLeftExpression().toString())) { return Optional.empty(); }
-  values.add(equality.getRightExpression());
- }
- return Optional.of(new InExpression(first.getLeftExpression(), values));
-}
+  static Optional<Expression> toInList(Expression disjunction) {
+    List<Expression> terms = streamDisjuncts(disjunction).toList();
+    ExpressionList<Expression> values = new ExpressionList<>();
+    if (!(terms.get(0) instanceof EqualsTo first)) {
+      return Optional.empty();
+    }
+    for (Expression term : terms) {
+      if (!(term instanceof EqualsTo equality)
+          || !equality
+              .getLeftExpression()
+              .toString()
+              .equals(first.getLeftExpression().toString())) {
+        return Optional.empty();
+      }
+      values.add(equality.getRightExpression());
+    }
+    return Optional.of(new InExpression(first.getLeftExpression(), values));
+  }
 
-private static Stream<Expression> streamDisjuncts(Expression expression) {
- return unwrapExpression(expression) instanceof OrExpression or ? Stream.concat(streamDisjuncts(or.getLeftExpression()), streamDisjuncts(or.getRightExpression())) : Stream.of(unwrapExpression(expression));
-}
+  private static Stream<Expression> streamDisjuncts(Expression expression) {
+    return unwrapExpression(expression) instanceof OrExpression or
+        ? Stream.concat(
+            streamDisjuncts(or.getLeftExpression()), streamDisjuncts(or.getRightExpression()))
+        : Stream.of(unwrapExpression(expression));
+  }
 
-static Operand toOperand(Expression wrapped) {
+  static Operand toOperand(Expression wrapped) {
     Expression expression = unwrapExpression(wrapped);
     if (expression instanceof LongValue slot) {
       return Operand.ofSlot((int) slot.getValue());

@@ -1,7 +1,5 @@
 package io.raceproof.protocol.sql;
 
-import java.util.stream.IntStream;
-import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import static io.raceproof.protocol.sql.Expressions.normalizeName;
 import static io.raceproof.protocol.sql.Expressions.toOperand;
 import static io.raceproof.protocol.sql.Expressions.unwrapExpression;
@@ -14,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.ComparisonOperator;
 import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class QueryScope {
   private static final Map<String, Operator> OPERATORS =
       Map.of(
-          "=", Operator.EQUAL, "<=>", Operator.EQUAL,
+          "=",
+          Operator.EQUAL,
+          "<=>",
+          Operator.EQUAL,
           "<>",
           Operator.NOT_EQUAL,
           "!=",
@@ -142,10 +145,14 @@ final class QueryScope {
 
   /** Returns whether the model expresses {@code conjunct} exactly. */
   private boolean addConjunct(Expression conjunct) {
- if (conjunct instanceof OrExpression) { return Expressions.toInList(conjunct).map(this::addConjunct).orElse(false); }
- if (conjunct instanceof InExpression in && !in.isNot() && unwrapExpression(in.getLeftExpression()) instanceof ExpressionList<?> tuple) {
-  return addComparison(tuple, Operator.EQUAL, unwrapExpression(in.getRightExpression()));
- }
+    if (conjunct instanceof OrExpression) {
+      return Expressions.toInList(conjunct).map(this::addConjunct).orElse(false);
+    }
+    if (conjunct instanceof InExpression in
+        && !in.isNot()
+        && unwrapExpression(in.getLeftExpression()) instanceof ExpressionList<?> tuple) {
+      return addComparison(tuple, Operator.EQUAL, unwrapExpression(in.getRightExpression()));
+    }
     if (conjunct instanceof ComparisonOperator comparison) {
       Operator operator = OPERATORS.get(comparison.getStringExpression());
       return operator != null
@@ -183,10 +190,13 @@ final class QueryScope {
 
   private boolean addComparison(Expression left, Operator operator, Expression right) {
     // Hibernate compares a composite key as a tuple.
-if (left instanceof ExpressionList<?> columns && right instanceof ExpressionList<?> values) {
- return operator == Operator.EQUAL && columns.size() == values.size() && IntStream.range(0, columns.size()).allMatch(index -> addComparison(columns.get(index), operator, values.get(index)));
-}
-if (left instanceof Column first && right instanceof Column second) {
+    if (left instanceof ExpressionList<?> columns && right instanceof ExpressionList<?> values) {
+      return operator == Operator.EQUAL
+          && columns.size() == values.size()
+          && IntStream.range(0, columns.size())
+              .allMatch(index -> addComparison(columns.get(index), operator, values.get(index)));
+    }
+    if (left instanceof Column first && right instanceof Column second) {
       JoinCondition join = new JoinCondition(resolveColumn(first), resolveColumn(second));
       boolean resolved =
           operator == Operator.EQUAL

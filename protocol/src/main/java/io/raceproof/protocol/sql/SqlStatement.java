@@ -21,18 +21,20 @@ public record SqlStatement(String template, List<SqlValue> values) {
   }
 
   /** Returns the statements that semicolons separate in this text. */
-public List<SqlStatement> splitStatements() {
- List<SqlStatement> parts = new ArrayList<>();
- int slotIndex = 0;
- for (String text : template.split(";", -1)) {
-  int slotCount = (int) text.chars().filter(character -> character == '?').count();
-  if (!text.isBlank()) { parts.add(new SqlStatement(text.strip(), values.subList(slotIndex, slotIndex + slotCount))); }
-  slotIndex += slotCount;
- }
- return parts;
-}
+  public List<SqlStatement> splitStatements() {
+    List<SqlStatement> parts = new ArrayList<>();
+    int slotIndex = 0;
+    for (String text : template.split(";", -1)) {
+      int slotCount = (int) text.chars().filter(character -> character == '?').count();
+      if (!text.isBlank()) {
+        parts.add(new SqlStatement(text.strip(), values.subList(slotIndex, slotIndex + slotCount)));
+      }
+      slotIndex += slotCount;
+    }
+    return parts;
+  }
 
-/** Renders the statement with its values in place. */
+  /** Renders the statement with its values in place. */
   @Override
   public String toString() {
     Iterator<SqlValue> remaining = values.iterator();

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
-import net.sf.jsqlparser.parser.CCJSqlParserUtil;
 import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.statement.Statement;
@@ -40,8 +39,7 @@ final class StatementParser {
           new KeywordRule("rollback( work| transaction)? to .*", Kind.ROLLBACK_TO_SAVEPOINT),
           new KeywordRule("(rollback|abort)( work| transaction)?", Kind.ROLLBACK),
           new KeywordRule("savepoint .*", Kind.SAVEPOINT),
-          new KeywordRule(
-              "(set|show|reset|release|discard)\\b.*|select \\?|",Kind.SESSION),
+          new KeywordRule("(set|show|reset|release|discard)\\b.*|select \\?|", Kind.SESSION),
           // Hibernate emulates a sequence on MySQL with a table that has the one column next_val.
           new KeywordRule(
               "select (nextval ?\\(|next value for |next_val as id_val from ).*|update \\S+ set next_val ?= ?\\? where next_val ?= ?\\?",
@@ -49,13 +47,15 @@ final class StatementParser {
   private static final Pattern ADVISORY_LOCK =
       Pattern.compile("(?i)\\b(pg_\\w*advisory\\w+|get_lock|release_lock) ?\\(");
 
-  private static final Pattern UNKNOWN_FUNCTION = Pattern.compile("""
+  private static final Pattern UNKNOWN_FUNCTION =
+      Pattern.compile(
+          """
           (?ix) \\b(?!(concat | current_\\w+ | currval | database | found_rows | gen_random_uuid | last_insert_id
             | lastval | now | replace | row_count | set_config | sysdate | unix_timestamp | uuid | version)\\b)
           \\w+["`]?\\x20?\\(
           """);
 
-private final ModelBuilder model = new ModelBuilder();
+  private final ModelBuilder model = new ModelBuilder();
   private final QueryScope scope = new QueryScope(model, null);
 
   private StatementParser() {}
@@ -75,17 +75,20 @@ private final ModelBuilder model = new ModelBuilder();
               .interpretStatement(
                   SqlSyntax.parseTemplate(template),
                   template.regionMatches(true, 0, "replace ", 0, 8));
-      return parsed.kind() == Kind.SELECT && parsed.scans().isEmpty() && !ADVISORY_LOCK.matcher(template).find() ? StatementModel.ofKind(classifyFunctionCalls(template))
+      return parsed.kind() == Kind.SELECT
+              && parsed.scans().isEmpty()
+              && !ADVISORY_LOCK.matcher(template).find()
+          ? StatementModel.ofKind(classifyFunctionCalls(template))
           : parsed;
     } catch (ParseException | RuntimeException | StackOverflowError unsupported) {
       return StatementModel.ofKind(Kind.UNPARSED);
     }
   }
 
-/** A query without a table may call a routine that writes. */
-private static Kind classifyFunctionCalls(String template) {
- return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
-}
+  /** A query without a table may call a routine that writes. */
+  private static Kind classifyFunctionCalls(String template) {
+    return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
+  }
 
   private StatementModel interpretStatement(Statement statement, boolean replacesRows) {
     if (statement instanceof Select select) {

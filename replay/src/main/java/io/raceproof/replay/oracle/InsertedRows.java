@@ -89,20 +89,34 @@ final class InsertedRows {
                         && getTable(read.getResource()).equals(getTable(cell.resource())));
   }
 
-  /** Whether {@code write} sets a column in all rows of a predicate to which its actor then adds a row. */
-static boolean supersedesRows(MaskedRun run, StepAccess write) {
- return (write.getType() == AccessType.WRITE || write.getType() == AccessType.CLAIM) && !write.getResource().field().isEmpty()
-   && run.streamWrites(write.getActor()).anyMatch(insert -> insert.index() >= write.index() && isInsert(insert) && insert.overlaps(write));
-}
+  /**
+   * Whether {@code write} sets a column in all rows of a predicate to which its actor then adds a
+   * row.
+   */
+  static boolean supersedesRows(MaskedRun run, StepAccess write) {
+    return (write.getType() == AccessType.WRITE
+            || write.getType() == AccessType.CLAIM
+            || write.getType() == AccessType.FAILED_CLAIM)
+        && !write.getResource().field().isEmpty()
+        && run.streamWrites(write.getActor())
+            .anyMatch(
+                insert ->
+                    insert.index() >= write.index() && isInsert(insert) && insert.overlaps(write));
+  }
 
-/** Whether {@code write} would have changed {@code cell} of a new row, had it selected that row. */
-static boolean coversNewRow(StepAccess write, Cell cell) {
- String column = write.getResource().field();
- return write.getEvent().operation().protocol() == Protocol.SQL && cell.counted() && !ValueMask.containsTime(cell.path())
-   && getTable(write.getResource()).equals(getTable(cell.resource())) && (column.isEmpty() || column.equals(cell.resource().field()));
-}
+  /**
+   * Whether {@code write} would have changed {@code cell} of a new row, had it selected that row.
+   */
+  static boolean coversNewRow(StepAccess write, Cell cell) {
+    String column = write.getResource().field();
+    return write.getEvent().operation().protocol() == Protocol.SQL
+        && cell.counted()
+        && !ValueMask.containsTime(cell.path())
+        && getTable(write.getResource()).equals(getTable(cell.resource()))
+        && (column.isEmpty() || column.equals(cell.resource().field()));
+  }
 
-private static String getTable(Resource row) {
+  private static String getTable(Resource row) {
     return SqlKeys.getTable(row.key());
   }
 

@@ -197,22 +197,28 @@ class LocalTestbedIT {
     assertThat(fixture.takeResponses()).containsExactly("7 00000000-006a-cfc0-0000-0000006acfc0");
   }
 
-  @Test void recordedPasswordMatchRepeatsOnlyForTheSameHash() throws IOException {
-TestbedFixture fixture = TestbedFixture.startRun(FIRST);
-fixture.injectRequest(FIRST, 1, "/password");
-List<Event> recordedMatch = fixture.getTestbed().takeCompletedEvents().stream().filter(event -> event.kind() == EventKind.VALUES).map(event -> TestbedFixture.replaceValues(event, 1)).toList();
+  @Test
+  void recordedPasswordMatchRepeatsOnlyForTheSameHash() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    fixture.injectRequest(FIRST, 1, "/password");
+    List<Event> recordedMatch =
+        fixture.getTestbed().takeCompletedEvents().stream()
+            .filter(event -> event.kind() == EventKind.VALUES)
+            .map(event -> TestbedFixture.replaceValues(event, 1))
+            .toList();
 
-fixture.beginNextRun(new Trace(1, recordedMatch));
-fixture.injectRequest(FIRST, 1, "/password");
-fixture.injectRequest(FIRST, 2, "/password");
-assertThat(fixture.takeResponses()).containsExactly("true", "false");
+    fixture.beginNextRun(new Trace(1, recordedMatch));
+    fixture.injectRequest(FIRST, 1, "/password");
+    fixture.injectRequest(FIRST, 2, "/password");
+    assertThat(fixture.takeResponses()).containsExactly("true", "false");
 
-fixture.beginNextRun(new Trace(1, recordedMatch));
-fixture.injectRequest(FIRST, 1, "/changed-password");
-assertThat(fixture.takeResponses()).containsExactly("false");
-}
+    fixture.beginNextRun(new Trace(1, recordedMatch));
+    fixture.injectRequest(FIRST, 1, "/changed-password");
+    assertThat(fixture.takeResponses()).containsExactly("false");
+  }
 
-@Test void jwtLibrariesAcceptRedactedTokensAtTheRecordedTime() throws IOException {
+  @Test
+  void jwtLibrariesAcceptRedactedTokensAtTheRecordedTime() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
 
     fixture.injectRequest(FIRST, 1, "/jwt");

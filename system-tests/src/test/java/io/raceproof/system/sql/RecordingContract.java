@@ -117,14 +117,21 @@ abstract class RecordingContract extends SqlFixture {
         .containsExactly("APPEND orders:customer_id=5", "APPEND orders:id=" + key);
   }
 
-  @Test void writesInOneStringAreABatch() {
- List<Event> commands = recordRequest(production, "UPDATE stock SET quantity = quantity - 1 WHERE id = 7; UPDATE stock SET sku = ';' WHERE id = 8;");
+  @Test
+  void writesInOneStringAreABatch() {
+    List<Event> commands =
+        recordRequest(
+            production,
+            "UPDATE stock SET quantity = quantity - 1 WHERE id = 7; UPDATE stock SET sku = ';' WHERE id = 8;");
 
- assertThat(commands).map(SqlFixture::describeAccesses).containsExactly(List.of("INCREMENT stock:id=7", "WRITE stock:id=8", "WRITE stock:sku=;"));
- assertThat(recorder.getUnwatched()).isEmpty();
-}
+    assertThat(commands)
+        .map(SqlFixture::describeAccesses)
+        .containsExactly(List.of("INCREMENT stock:id=7", "WRITE stock:id=8", "WRITE stock:sku=;"));
+    assertThat(recorder.getUnwatched()).isEmpty();
+  }
 
-@Test void duplicateKeyIsAFailedClaim() {
+  @Test
+  void duplicateKeyIsAFailedClaim() {
     Event insert = recordRequest(production, "INSERT INTO rates (country) VALUES ('DE')").get(0);
     assertThat(describeAccesses(insert)).containsExactly("FAILED_CLAIM rates:country=DE");
     assertThat(SqlResult.decodeAll(insert.operation().response()))

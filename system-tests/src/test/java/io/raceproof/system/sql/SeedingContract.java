@@ -40,7 +40,7 @@ abstract class SeedingContract extends RecordingContract {
         "SELECT sum(CASE WHEN status = 'open' THEN amount ELSE -amount END) AS total FROM orders WHERE customer_id = 5",
         "SELECT count(*) FROM customers WHERE id = 5 AND joined_at > now() - INTERVAL '40' YEAR",
         "SELECT count(*) FROM orders WHERE customer_id = 5; SELECT * FROM orders WHERE customer_id = 5 ORDER BY id LIMIT 1",
-"SELECT max(amount) FROM orders WHERE customer_id = 5",
+        "SELECT max(amount) FROM orders WHERE customer_id = 5",
         "SELECT EXISTS (SELECT 1 FROM orders WHERE customer_id = 5) AS found",
         "SELECT count(*) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE c.email = 'ann@shop'",
         "SELECT c.tier, o.amount FROM customers c LEFT JOIN orders o ON o.customer_id = c.id WHERE c.email = 'ann@shop'",
@@ -48,9 +48,9 @@ abstract class SeedingContract extends RecordingContract {
         "SELECT amount FROM orders WHERE customer_id = 5; DELETE FROM orders WHERE customer_id = 5; SELECT count(*) FROM orders WHERE customer_id = 5",
         "INSERT INTO stock (sku, quantity, reserved) VALUES ('A', 1, 0); SELECT id FROM stock WHERE sku = 'A'",
         "INSERT INTO notes VALUES (5, 'a'); SELECT * FROM notes",
-"SELECT id FROM orders WHERE customer_id = 5 AND archived = false; UPDATE orders SET archived = true WHERE customer_id = 5; SELECT id FROM orders WHERE customer_id = 5 AND archived = false",
-"SELECT count(*) FROM orders WHERE customer_id = 5; SELECT count(*) FROM orders WHERE customer_id = 5 AND archived = false",
-"SELECT count(id) FROM orders WHERE customer_id = 5; INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'open'); SELECT count(*) FROM orders WHERE customer_id = 5 AND archived = false"
+        "SELECT id FROM orders WHERE customer_id = 5 AND archived = false; UPDATE orders SET archived = true WHERE customer_id = 5; SELECT id FROM orders WHERE customer_id = 5 AND archived = false",
+        "SELECT count(*) FROM orders WHERE customer_id = 5; SELECT count(*) FROM orders WHERE customer_id = 5 AND archived = false",
+        "SELECT count(id) FROM orders WHERE customer_id = 5; INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'open'); SELECT count(*) FROM orders WHERE customer_id = 5 AND archived = false"
       })
   void everyResetReproducesTheRecordedResults(String script) throws IOException {
     String[] statements = script.split("; ", -1);
@@ -87,21 +87,43 @@ abstract class SeedingContract extends RecordingContract {
         .contains(expectedReason);
   }
 
-  @Test void listOfRecordedAndGeneratedKeysIsKnown() throws IOException {
- Seed seed = deriveSeed(recordRequest(production, "SELECT amount FROM orders WHERE customer_id IN (5)"));
+  @Test
+  void listOfRecordedAndGeneratedKeysIsKnown() throws IOException {
+    Seed seed =
+        deriveSeed(recordRequest(production, "SELECT amount FROM orders WHERE customer_id IN (5)"));
 
- assertThat(seed.findUnknownReads(recordRequest(sandbox, "SELECT amount FROM orders WHERE customer_id IN (5, 909000001)"))).isEmpty();
- assertThat(seed.findUnknownReads(recordRequest(sandbox, "SELECT amount FROM orders WHERE customer_id IN (5, 6)"))).hasSize(1);
-}
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(
+                    sandbox, "SELECT amount FROM orders WHERE customer_id IN (5, 909000001)")))
+        .isEmpty();
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT amount FROM orders WHERE customer_id IN (5, 6)")))
+        .hasSize(1);
+  }
 
-@Test void newlyDrawnValueIsUnused() throws IOException {
- Seed seed = deriveSeed(recordRequest(production, "SELECT count(*) FROM stock WHERE sku = 'X81723'", "INSERT INTO stock VALUES (9, 'X81723', 1, 0)"));
+  @Test
+  void newlyDrawnValueIsUnused() throws IOException {
+    Seed seed =
+        deriveSeed(
+            recordRequest(
+                production,
+                "SELECT count(*) FROM stock WHERE sku = 'X81723'",
+                "INSERT INTO stock VALUES (9, 'X81723', 1, 0)"));
 
- assertThat(seed.findUnknownReads(recordRequest(sandbox, "SELECT count(*) FROM stock WHERE sku = 'X55190'"))).isEmpty();
- assertThat(seed.findUnknownReads(recordRequest(sandbox, "SELECT count(*) FROM stock WHERE sku = 'B'"))).hasSize(1);
-}
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT count(*) FROM stock WHERE sku = 'X55190'")))
+        .isEmpty();
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT count(*) FROM stock WHERE sku = 'B'")))
+        .hasSize(1);
+  }
 
-@Test void recordingOverridesTheSnapshotWhichSuppliesTheRest() throws Exception {
+  @Test
+  void recordingOverridesTheSnapshotWhichSuppliesTheRest() throws Exception {
     execute(production, "UPDATE rates SET percent = 16 WHERE country = 'DE'");
     Seed seed =
         deriveSeed(recordRequest(production, "SELECT percent FROM rates WHERE country = 'DE'"));

@@ -167,6 +167,7 @@ abstract class SqlFixture {
         + "://127.0.0.1:"
         + port
         + "/shop"
-        + "?allowMultiQueries=true" + (product.equals("mariadb") ? "&sslMode=disable" : "");
+        + "?allowMultiQueries=true"
+        + (product.equals("mariadb") ? "&sslMode=disable" : "");
   }
 }

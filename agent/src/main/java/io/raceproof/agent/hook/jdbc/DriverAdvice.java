@@ -24,7 +24,8 @@ final class DriverAdvice {
   static final String POSTGRESQL = "org.postgresql.Driver";
   static final String MARIADB = "org.mariadb.jdbc.Driver";
   static final String MARIADB_4 = "org.mariadb.jdbc.NonRegisteringDriver";
-  static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver"; static final String MYSQL_5 = "com.mysql.jdbc.NonRegisteringDriver";
+  static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver";
+  static final String MYSQL_5 = "com.mysql.jdbc.NonRegisteringDriver";
 
   /** In MariaDB's driver, this is a bridge to a method whose return type no proxy can have. */
   static final String CONNECT =

@@ -48,7 +48,11 @@ final class DriverInternals {
                 createPostgresqlRewinder(
                     type.getDeclaredField("cursor"), type.getDeclaredField("currentRow"));
             case "ResultSetImpl" -> createMysqlRewinder(type.getMethod("getRows"));
-            case "JDBC4ResultSet", "JDBC42ResultSet" -> createMysql5Rewinder(Class.forName("com.mysql.jdbc.ResultSetImpl", false, type.getClassLoader()).getDeclaredField("rowData")); case "CompleteResult" ->
+            case "JDBC4ResultSet", "JDBC42ResultSet" ->
+                createMysql5Rewinder(
+                    Class.forName("com.mysql.jdbc.ResultSetImpl", false, type.getClassLoader())
+                        .getDeclaredField("rowData"));
+            case "CompleteResult" ->
                 rows -> {
                   rows.beforeFirst();
                   return true;
@@ -85,11 +89,17 @@ final class DriverInternals {
   }
 
   private static Rewinder createMysql5Rewinder(Field rowData) {
- rowData.setAccessible(true);
- return rows -> { boolean buffered = rowData.get(rows).getClass().getName().endsWith(".RowDataStatic"); if (buffered) { rows.beforeFirst(); } return buffered; };
-}
+    rowData.setAccessible(true);
+    return rows -> {
+      boolean buffered = rowData.get(rows).getClass().getName().endsWith(".RowDataStatic");
+      if (buffered) {
+        rows.beforeFirst();
+      }
+      return buffered;
+    };
+  }
 
-private interface Rewinder {
+  private interface Rewinder {
     boolean rewindRows(ResultSet rows) throws ReflectiveOperationException, SQLException;
   }
 }

@@ -58,9 +58,14 @@ final class ResultCapture {
       SqlResult result =
           copyRows(returned instanceof ResultSet rows ? rows : source.getResultSet());
       // Only the application may advance to the results of a string's later statements.
-List<Execution> executions = new ArrayList<>(expected);
-executions.set(0, first.withResult(first.model().kind().isWrite() && !result.truncated() ? result.withUpdateCount(result.rows().size()) : result));
-return executions;
+      List<Execution> executions = new ArrayList<>(expected);
+      executions.set(
+          0,
+          first.withResult(
+              first.model().kind().isWrite() && !result.truncated()
+                  ? result.withUpdateCount(result.rows().size())
+                  : result));
+      return executions;
     }
     long[] counts =
         failure instanceof BatchUpdateException partial

@@ -60,12 +60,17 @@ final class StatementHandler extends Delegate {
   }
 
   /** Treats several writes in one string as a batch. */
-private static List<SqlStatement> splitWrites(SqlStatement script) {
- List<SqlStatement> parts = script.template().indexOf(';') < 0 ? List.of() : script.splitStatements();
- return !parts.isEmpty() && parts.size() <= Transaction.MAX_STATEMENT_COUNT && parts.stream().allMatch(part -> Templates.getModel(part).kind().isWrite()) ? parts : List.of(script);
-}
+  private static List<SqlStatement> splitWrites(SqlStatement script) {
+    List<SqlStatement> parts =
+        script.template().indexOf(';') < 0 ? List.of() : script.splitStatements();
+    return !parts.isEmpty()
+            && parts.size() <= Transaction.MAX_STATEMENT_COUNT
+            && parts.stream().allMatch(part -> Templates.getModel(part).kind().isWrite())
+        ? parts
+        : List.of(script);
+  }
 
-private void noteCall(DriverCall call) {
+  private void noteCall(DriverCall call) {
     if (call.getName().equals("addBatch")) {
       if (batch.size() < Transaction.MAX_STATEMENT_COUNT) {
         batch.add(bindStatement(call));

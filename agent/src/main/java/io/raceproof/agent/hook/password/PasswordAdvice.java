@@ -29,12 +29,20 @@ final class PasswordAdvice {
 
   private PasswordAdvice() {}
 
-  @Before(type = {ARGON2, BCRYPT, DELEGATING, PBKDF2, SCRYPT, VERSION_7}, method = MATCHES, skipBody = true, optional = true)
+  @Before(
+      type = {ARGON2, BCRYPT, DELEGATING, PBKDF2, SCRYPT, VERSION_7},
+      method = MATCHES,
+      skipBody = true,
+      optional = true)
   static @Nullable Boolean repeatMatch(@Argument(1) @Nullable String hash) {
-    return AgentRuntime.getBackend().isReplay() && hash != null && consumeMatch(hash) ? Boolean.TRUE : null;
+    boolean matched = AgentRuntime.getBackend().isReplay() && hash != null && consumeMatch(hash); return matched ? Boolean.TRUE
+        : null;
   }
 
-  @After(type = {ARGON2, BCRYPT, DELEGATING, PBKDF2, SCRYPT, VERSION_7}, method = MATCHES, optional = true)
+  @After(
+      type = {ARGON2, BCRYPT, DELEGATING, PBKDF2, SCRYPT, VERSION_7},
+      method = MATCHES,
+      optional = true)
   static void recordMatch(@Argument(1) @Nullable String hash, @Return boolean matched) {
     if (matched && hash != null && !AgentRuntime.getBackend().isReplay()) {
       var unused = consumeMatch(hash);
@@ -43,7 +51,8 @@ final class PasswordAdvice {
 
   /** Without a recorded value for the hash, a replay supplies 64 random bits. */
   private static boolean consumeMatch(String hash) {
-    int key = Arrays.hashCode(AgentRuntime.getRedactor().redactField("password", hash.getBytes(UTF_8)));
+    int key =
+        Arrays.hashCode(AgentRuntime.getRedactor().redactField("password", hash.getBytes(UTF_8)));
     return Tracer.consumeValue(ConsumedValue.Source.RANDOM_BITS, key, MATCHED) == MATCHED;
   }
 }

@@ -1,20 +1,31 @@
 package io.raceproof.agent.hook.unsupported;
 
-import io.raceproof.agent.weave.Advice.This;
-import org.jspecify.annotations.Nullable;
-import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Return;
+import io.raceproof.agent.weave.Advice.This;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the operations of libraries that have no hook, so that they show as unwatched. */
 final class UnsupportedAdvice {
   private UnsupportedAdvice() {}
 
-@After(type = {"oracle.jdbc.driver.OracleDriver", "com.microsoft.sqlserver.jdbc.SQLServerDriver", "org.h2.Driver", "org.sqlite.JDBC"}, method = "connect(Ljava/lang/String;Ljava/util/Properties;)", optional = true)
-static void countJdbcConnection(@This Object driver, @Return @Nullable Object connection) {
- if (connection != null) { AgentRuntime.getBackend().countUnwatched("jdbc", "connection of " + driver.getClass().getName()); }
-}
+  @After(
+      type = {
+        "oracle.jdbc.driver.OracleDriver",
+        "com.microsoft.sqlserver.jdbc.SQLServerDriver",
+        "org.h2.Driver",
+        "org.sqlite.JDBC"
+      },
+      method = "connect(Ljava/lang/String;Ljava/util/Properties;)",
+      optional = true)
+  static void countJdbcConnection(@This Object driver, @Return @Nullable Object connection) {
+    if (connection != null) {
+      AgentRuntime.getBackend()
+          .countUnwatched("jdbc", "connection of " + driver.getClass().getName());
+    }
+  }
 
   @Before(type = "io.undertow.server.HttpServerExchange", method = "endExchange", optional = true)
   static void countUndertowRequest() {

@@ -88,7 +88,8 @@ final class AggregateRows {
             .filter(
                 row ->
                     row.getExistence(query) == Visibility.VISIBLE
-                        && scan.matches(getCells(row)) && getCells(row).includes(groupCells.get(scanIndex)))
+                        && scan.matches(getCells(row))
+                        && getCells(row).includes(groupCells.get(scanIndex)))
             .collect(Collectors.toCollection(ArrayList::new));
     Optional<Long> count =
         IntStream.range(0, values.size())
@@ -207,7 +208,8 @@ final class AggregateRows {
   }
 
   private Row getCells(RowHistory row) {
-    Row defaults = row.isPreexisting() ? Row.EMPTY : row.getTable().getDefaults(); return row.applyWrites(row.getSeedRow().withDefaults(defaults), query);
+    Row defaults = row.isPreexisting() ? Row.EMPTY : row.getTable().getDefaults();
+    return row.applyWrites(row.getSeedRow().withDefaults(defaults), query);
   }
 
   private static boolean isInner(BoundStatement query, int index) {

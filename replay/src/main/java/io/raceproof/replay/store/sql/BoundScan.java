@@ -1,13 +1,13 @@
 package io.raceproof.replay.store.sql;
 
-import io.raceproof.protocol.sql.Operand;
-import java.util.ArrayList;
 import io.raceproof.protocol.sql.Condition;
 import io.raceproof.protocol.sql.Condition.Operator;
+import io.raceproof.protocol.sql.Operand;
 import io.raceproof.protocol.sql.SqlKeys;
 import io.raceproof.protocol.sql.SqlStatement;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.TableScan;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,26 +30,38 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
     return new Row(cells);
   }
 
-  /** Returns one scan for each value of the first IN list that identifies rows, or else this scan. */
-List<BoundScan> splitAlternatives() {
- for (Condition lookup : listLookups()) {
-  List<SqlValue> values = lookup.listValues(statement);
-  if (values.size() > 1) { return values.stream().map(value -> narrowCondition(lookup, value)).toList(); }
- }
- return List.of(this);
-}
+  /**
+   * Returns one scan for each value of the first IN list that identifies rows, or else this scan.
+   */
+  List<BoundScan> splitAlternatives() {
+    for (Condition lookup : listLookups()) {
+      List<SqlValue> values = lookup.listValues(statement);
+      if (values.size() > 1) {
+        return values.stream().map(value -> narrowCondition(lookup, value)).toList();
+      }
+    }
+    return List.of(this);
+  }
 
-private BoundScan narrowCondition(Condition lookup, SqlValue value) {
- List<Condition> narrowed = new ArrayList<>(conditions);
- narrowed.set(conditions.indexOf(lookup), new Condition(lookup.column(), Operator.EQUAL, List.of(Operand.ofConstant(value))));
- return new BoundScan(table, scan, narrowed, statement);
-}
+  private BoundScan narrowCondition(Condition lookup, SqlValue value) {
+    List<Condition> narrowed = new ArrayList<>(conditions);
+    narrowed.set(
+        conditions.indexOf(lookup),
+        new Condition(lookup.column(), Operator.EQUAL, List.of(Operand.ofConstant(value))));
+    return new BoundScan(table, scan, narrowed, statement);
+  }
 
-BoundScan omitKnownColumns(Row row) {
- return new BoundScan(table, scan, conditions.stream().filter(condition -> !row.getValue(condition.column()).isKnown()).toList(), statement);
-}
+  BoundScan omitKnownColumns(Row row) {
+    return new BoundScan(
+        table,
+        scan,
+        conditions.stream()
+            .filter(condition -> !row.getValue(condition.column()).isKnown())
+            .toList(),
+        statement);
+  }
 
-/** Whether no known cell of {@code row} fails a condition. */
+  /** Whether no known cell of {@code row} fails a condition. */
   boolean mayMatch(Row row) {
     return conditions.stream()
         .allMatch(

@@ -117,14 +117,18 @@ record BoundStatement(
   }
 
   /** Returns the cells that this write sets to known values. */
-Row getAssignedCells() {
- Map<String, SqlValue> cells = new HashMap<>();
- getModel().assignments().stream().filter(assignment -> assignment.mode() == StatementModel.Assignment.Mode.SET)
-   .forEach(assignment -> cells.put(assignment.column(), assignment.operand().getValue(execution.statement())));
- return new Row(cells);
-}
+  Row getAssignedCells() {
+    Map<String, SqlValue> cells = new HashMap<>();
+    getModel().assignments().stream()
+        .filter(assignment -> assignment.mode() == StatementModel.Assignment.Mode.SET)
+        .forEach(
+            assignment ->
+                cells.put(
+                    assignment.column(), assignment.operand().getValue(execution.statement())));
+    return new Row(cells);
+  }
 
-/** Returns the known cells of each inserted row, with the keys that the server generated. */
+  /** Returns the known cells of each inserted row, with the keys that the server generated. */
   List<Row> listInsertedRows() {
     List<Row> rows = new ArrayList<>();
     List<Map<String, SqlValue>> suppliedRows = execution.listInsertedRows();

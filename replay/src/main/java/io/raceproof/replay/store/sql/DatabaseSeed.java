@@ -58,7 +58,6 @@ final class DatabaseSeed {
       rowsByTable.put(entry.getKey(), database.readRows(entry.getKey()));
     }
     database.advanceSequences();
-
   }
 
   /**

@@ -73,16 +73,28 @@ final class Placeholders {
     return new Row(cells);
   }
 
-  /** Returns a cell with which a row fails {@code scan}'s filter. A key's placeholder fails it anyway. */
-static Row failFilter(BoundScan scan) {
- return scan.table().columns().stream()
-  .filter(column -> scan.table().uniqueKeys().stream().noneMatch(List.of(column.name())::equals))
-  .flatMap(column -> Stream.concat(proposeAlternatives(column), column.fallback() == Table.Fallback.NULL ? Stream.of(SqlValue.NULL) : Stream.empty())
-      .map(value -> new Row(Map.of(column.name(), value))))
-  .filter(cell -> !scan.mayMatch(cell)).findFirst().orElse(Row.EMPTY);
-}
+  /**
+   * Returns a cell with which a row fails {@code scan}'s filter. A key's placeholder fails it
+   * anyway.
+   */
+  static Row failFilter(BoundScan scan) {
+    return scan.table().columns().stream()
+        .filter(
+            column -> scan.table().uniqueKeys().stream().noneMatch(List.of(column.name())::equals))
+        .flatMap(
+            column ->
+                Stream.concat(
+                        proposeAlternatives(column),
+                        column.fallback() == Table.Fallback.NULL
+                            ? Stream.of(SqlValue.NULL)
+                            : Stream.empty())
+                    .map(value -> new Row(Map.of(column.name(), value))))
+        .filter(cell -> !scan.mayMatch(cell))
+        .findFirst()
+        .orElse(Row.EMPTY);
+  }
 
-/** Adds a value for each key column, and each other column that the server would not fill. */
+  /** Adds a value for each key column, and each other column that the server would not fill. */
   static Row completeRow(Table table, Row row, int serialNumber) {
     Map<String, SqlValue> cells = new HashMap<>();
     for (Table.Column column : table.columns()) {
@@ -191,13 +203,23 @@ static Row failFilter(BoundScan scan) {
   }
 
   private static Stream<SqlValue> proposeAlternatives(Table.Column column) {
- SqlValue first = createValue(column, 0);
- SqlValue second = first.type() == SqlValue.Type.TIMESTAMP ? JdbcValues.ofTimestamp(JdbcValues.toTimestamp(first).minusYears(10)) : column.type() == Types.DATE ? SqlValue.ofText("2000-01-01") : createValue(column, 1);
- boolean flag = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
- return Stream.concat( STRING_LITERAL .matcher(String.join(" ", column.constraints())) .results() .map(label -> SqlValue.ofText(label.group(1))), Stream.of(first, flag || JdbcValues.isNumericType(column.type()) ? SqlValue.ofNumber(1) : second));
-}
+    SqlValue first = createValue(column, 0);
+    SqlValue second =
+        first.type() == SqlValue.Type.TIMESTAMP
+            ? JdbcValues.ofTimestamp(JdbcValues.toTimestamp(first).minusYears(10))
+            : column.type() == Types.DATE ? SqlValue.ofText("2000-01-01") : createValue(column, 1);
+    boolean flag = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
+    return Stream.concat(
+        STRING_LITERAL
+            .matcher(String.join(" ", column.constraints()))
+            .results()
+            .map(label -> SqlValue.ofText(label.group(1))),
+        Stream.of(
+            first,
+            flag || JdbcValues.isNumericType(column.type()) ? SqlValue.ofNumber(1) : second));
+  }
 
-private static BigDecimal addMargin(BigDecimal amount) {
+  private static BigDecimal addMargin(BigDecimal amount) {
     return amount.abs().multiply(BigDecimal.TEN).add(MARGIN);
   }
 

@@ -1,6 +1,5 @@
 package io.raceproof.replay.store.sql;
 
-import java.util.LinkedHashMap;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.StatementModel;
 import io.raceproof.protocol.sql.TableScan;
@@ -8,6 +7,7 @@ import io.raceproof.replay.store.sql.Timeline.Visibility;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,11 +132,12 @@ final class RecordedState {
   }
 
   /** Keeps each partly known row out of the complete results that it was not in. */
-void excludeUnselectedRows() {
- completeScans.forEach((scan, reader) -> listSeedRows(scan.table()).forEach(row -> row.excludeFrom(scan, reader)));
-}
+  void excludeUnselectedRows() {
+    completeScans.forEach(
+        (scan, reader) -> listSeedRows(scan.table()).forEach(row -> row.excludeFrom(scan, reader)));
+  }
 
-/** Whether all rows that {@code scan} may select are known. */
+  /** Whether all rows that {@code scan} may select are known. */
   boolean isComplete(BoundScan scan) {
     return completeScans.keySet().stream().anyMatch(complete -> complete.covers(scan));
   }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,8 @@ final class RowHistory {
   private final Timeline timeline;
   private final Map<String, SqlValue> initialCells = new HashMap<>();
   private final List<BoundStatement> writes = new ArrayList<>();
-  private final List<BoundScan> failedFilters = new ArrayList<>(); private Row placeholders = Row.EMPTY;
+  private final List<BoundScan> failedFilters = new ArrayList<>();
+  private Row placeholders = Row.EMPTY;
   private @Nullable BoundStatement insert;
   private boolean preexisting = true;
 
@@ -58,19 +58,29 @@ final class RowHistory {
   }
 
   /** Notes that {@code scan} did not select this row, unless its cells already decide that. */
-void excludeFrom(BoundScan scan, BoundStatement reader) {
- Row cells = applyWrites(getSeedRow(), reader);
- if (getExistence(reader) == Visibility.VISIBLE && scan.mayMatch(cells) && !scan.matches(cells) && !scan.matches(getSeedRow())) {
-  addPlaceholders(Placeholders.failFilter(scan.omitKnownColumns(cells)));
-  BoundScan failed = scan.omitKnownColumns(getVisibleRow(reader));
-  if (!failed.mayMatch(getSeedRow())) { failedFilters.add(failed); }
- }
-}
+  void excludeFrom(BoundScan scan, BoundStatement reader) {
+    Row cells = applyWrites(getSeedRow(), reader);
+    if (getExistence(reader) == Visibility.VISIBLE
+        && scan.mayMatch(cells)
+        && !scan.matches(cells)
+        && !scan.matches(getSeedRow())) {
+      addPlaceholders(Placeholders.failFilter(scan.omitKnownColumns(cells)));
+      BoundScan failed = scan.omitKnownColumns(getVisibleRow(reader));
+      if (!failed.mayMatch(getSeedRow())) {
+        failedFilters.add(failed);
+      }
+    }
+  }
 
-/** Whether the recording shows that the initial row fails {@code scan}, although not by which value. */
-boolean isExcludedFrom(BoundScan scan) { return failedFilters.stream().anyMatch(filter -> filter.covers(scan)); }
+  /**
+   * Whether the recording shows that the initial row fails {@code scan}, although not by which
+   * value.
+   */
+  boolean isExcludedFrom(BoundScan scan) {
+    return failedFilters.stream().anyMatch(filter -> filter.covers(scan));
+  }
 
-/** Whether the row belongs in the seed. */
+  /** Whether the row belongs in the seed. */
   boolean isPreexisting() {
     return preexisting;
   }
@@ -88,8 +98,8 @@ boolean isExcludedFrom(BoundScan scan) { return failedFilters.stream().anyMatch(
   /** Returns the initial cells, and the cells that each write set. */
   Stream<Row> streamVersions() {
     return Stream.concat(
-        Stream.of(getSeedRow()),
-writes.stream().map(BoundStatement::getAssignedCells)); }
+        Stream.of(getSeedRow()), writes.stream().map(BoundStatement::getAssignedCells));
+  }
 
   boolean isAssigned(Predicate<String> isColumn) {
     return writes.stream()

@@ -1,9 +1,8 @@
 package io.raceproof.replay.store.sql;
 
-import java.util.regex.Matcher;
-import io.raceproof.protocol.sql.SqlValue;
 import static java.util.Objects.requireNonNullElse;
 
+import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.replay.store.sql.Table.Fallback;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the definitions of a database's tables through JDBC metadata. */
@@ -24,8 +24,9 @@ final class SchemaReader {
   private static final Pattern MIGRATION_TABLE =
       Pattern.compile(".*flyway.*|.*schema_history|schema_version|databasechangelog.*");
 
-  private static final Pattern CONSTANT = Pattern.compile("b?'([^']*)'(?:::.*)?|(-?[\\d.]+)|(true|false)");
-private static final String SEQUENCE_COLUMN = "next_val";
+  private static final Pattern CONSTANT =
+      Pattern.compile("b?'([^']*)'(?:::.*)?|(-?[\\d.]+)|(true|false)");
+  private static final String SEQUENCE_COLUMN = "next_val";
 
   private final SqlServer server;
   private final Connection connection;
@@ -95,7 +96,8 @@ private static final String SEQUENCE_COLUMN = "next_val";
                   column.getInt("DATA_TYPE"),
                   toLowerCase(column.getString("TYPE_NAME")),
                   (int) Math.min(Integer.MAX_VALUE, column.getLong("COLUMN_SIZE")),
-                  readFallback(column), readDefaultValue(column),
+                  readFallback(column),
+                  readDefaultValue(column),
                   ownConstraints));
         }
       }
@@ -118,12 +120,16 @@ private static final String SEQUENCE_COLUMN = "next_val";
   }
 
   private static SqlValue readDefaultValue(ResultSet column) throws SQLException {
- Matcher constant = CONSTANT.matcher(requireNonNullElse(column.getString("COLUMN_DEF"), ""));
- if (!constant.matches()) { return readFallback(column) == Fallback.NULL ? SqlValue.NULL : SqlValue.UNKNOWN; }
- return constant.group(3) != null ? SqlValue.ofBoolean(constant.group(3).equals("true")) : SqlValue.ofText(requireNonNullElse(constant.group(1), constant.group(2)));
-}
+    Matcher constant = CONSTANT.matcher(requireNonNullElse(column.getString("COLUMN_DEF"), ""));
+    if (!constant.matches()) {
+      return readFallback(column) == Fallback.NULL ? SqlValue.NULL : SqlValue.UNKNOWN;
+    }
+    return constant.group(3) != null
+        ? SqlValue.ofBoolean(constant.group(3).equals("true"))
+        : SqlValue.ofText(requireNonNullElse(constant.group(1), constant.group(2)));
+  }
 
-private List<List<String>> readUniqueKeys(String schema, String table) throws SQLException {
+  private List<List<String>> readUniqueKeys(String schema, String table) throws SQLException {
     Map<String, Set<String>> keys = new LinkedHashMap<>();
     for (List<String> column :
         readFields(metadata.getPrimaryKeys(catalog, schema, table), "COLUMN_NAME")) {

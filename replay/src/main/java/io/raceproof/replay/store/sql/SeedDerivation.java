@@ -1,6 +1,5 @@
 package io.raceproof.replay.store.sql;
 
-import java.util.Comparator;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.sql.SqlRequest;
 import io.raceproof.protocol.sql.SqlResult;
@@ -13,6 +12,7 @@ import io.raceproof.protocol.sql.TableScan.Role;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -61,7 +61,8 @@ final class SeedDerivation {
     derivation.observeContext(earlier, true);
     derivation.observeContext(later, false);
     derivation.observeAggregates();
-    derivation.state.excludeUnselectedRows(); return derivation.state;
+    derivation.state.excludeUnselectedRows();
+    return derivation.state;
   }
 
   /**
@@ -148,8 +149,8 @@ final class SeedDerivation {
 
   private void observeAggregates() {
     // The rows of a narrow aggregate count towards a broader one.
-aggregates.sort(Comparator.comparingInt(query -> -query.getTarget().conditions().size()));
-aggregates.forEach(query -> AggregateRows.addMissingRows(state, query));
+    aggregates.sort(Comparator.comparingInt(query -> -query.getTarget().conditions().size()));
+    aggregates.forEach(query -> AggregateRows.addMissingRows(state, query));
     aggregates.clear();
   }
 

@@ -1,9 +1,9 @@
 package io.raceproof.replay.store.sql;
 
-import io.raceproof.protocol.sql.SqlValue;
-import java.util.stream.Collectors;
 import io.raceproof.protocol.sql.SqlKeys;
+import io.raceproof.protocol.sql.SqlValue;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A table's definition. Names are lower-case, except in {@code quotedName}.
@@ -24,9 +24,11 @@ record Table(
   }
 
   /** Returns the cells that a row gets if its INSERT omits them, where they are constants. */
-Row getDefaults() { return new Row(columns.stream().collect(Collectors.toMap(Column::name, Column::defaultValue))); }
+  Row getDefaults() {
+    return new Row(columns.stream().collect(Collectors.toMap(Column::name, Column::defaultValue)));
+  }
 
-boolean hasColumn(String columnName) {
+  boolean hasColumn(String columnName) {
     return columns.stream().anyMatch(column -> column.name.equals(columnName));
   }
 
@@ -64,7 +66,8 @@ boolean hasColumn(String columnName) {
       int type,
       String typeName,
       int size,
-      Fallback fallback, SqlValue defaultValue,
+      Fallback fallback,
+      SqlValue defaultValue,
       List<String> constraints) {}
 
   /** What a column holds if an INSERT omits it. */

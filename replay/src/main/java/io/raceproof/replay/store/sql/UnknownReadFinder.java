@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class UnknownReadFinder {
   private static final int MIN_RANDOM_VALUE_LENGTH = 6;
 
-private final Database database;
+  private final Database database;
   private final RecordedState state;
   private final List<BoundStatement> recorded;
   private final ConstraintCheck constraints;
@@ -186,7 +186,9 @@ private final Database database;
             .filter(other -> other.scans().stream().anyMatch(otherScan -> otherScan.covers(scan)))
             .toList();
     String key = scan.table().formatPredicateKey(scan.getEqualities());
-    if (repetitions.isEmpty() && !isUniquenessProbe(statement) && !scan.splitAlternatives().stream().allMatch(this::areRowsKnown)) {
+    if (repetitions.isEmpty()
+        && !isUniquenessProbe(statement)
+        && !scan.splitAlternatives().stream().allMatch(this::areRowsKnown)) {
       addRead(
           statement,
           key,
@@ -202,7 +204,14 @@ private final Database database;
                     !statement.getModel().kind().isWrite()
                         || other.getResult().hasAffectedRows()
                             == statement.getResult().hasAffectedRows());
-    boolean valuesReproduced = !repetitions.isEmpty() && (repetitions.stream().anyMatch(other -> !other.getResult().truncated() && other.getResult().equals(statement.getResult())) ||statement.getModel().isAggregate()
+    boolean valuesReproduced =
+        !repetitions.isEmpty()
+            && (repetitions.stream()
+                    .anyMatch(
+                        other ->
+                            !other.getResult().truncated()
+                                && other.getResult().equals(statement.getResult()))
+                || statement.getModel().isAggregate()
                 || statement.getModel().outputs().stream()
                     .anyMatch(output -> output.form() == StatementModel.Output.Form.BALANCE)
                 || scan.scan().role() == TableScan.Role.SUBQUERY);
@@ -236,27 +245,49 @@ private final Database database;
     }
   }
 
-  /** Whether {@code query} checks that a newly drawn value is unused. In the recording, it found nothing for another value, which was then inserted. Secure random values differ in a replay. */
-private boolean isUniquenessProbe(BoundStatement query) {
- if (query.getModel().kind() != Kind.SELECT || query.scans().size() != 1 || query.getTarget().listLookups().size() != 1) { return false; }
- List<String> column = List.of(query.getTarget().listLookups().get(0).column());
- SqlValue value = query.getTarget().getEqualities().getValue(column.get(0));
- return value.text().length() >= MIN_RANDOM_VALUE_LENGTH
-   && recorded.stream().noneMatch(other -> other.execution().statement().values().contains(value) || other.getResult().rows().stream().anyMatch(row -> row.contains(value)))
-   && streamRepetitions(query).filter(UnknownReadFinder::foundNothing).map(other -> other.getTarget().getEqualities().selectColumns(column))
-      .anyMatch(probed -> state.streamRows(query.getTarget().table()).anyMatch(row -> !row.isPreexisting() && row.getInitialRow().includes(probed)));
-}
+  /**
+   * Whether {@code query} checks that a newly drawn value is unused. In the recording, it found
+   * nothing for another value, which was then inserted. Secure random values differ in a replay.
+   */
+  private boolean isUniquenessProbe(BoundStatement query) {
+    if (query.getModel().kind() != Kind.SELECT
+        || query.scans().size() != 1
+        || query.getTarget().listLookups().size() != 1) {
+      return false;
+    }
+    List<String> column = List.of(query.getTarget().listLookups().get(0).column());
+    SqlValue value = query.getTarget().getEqualities().getValue(column.get(0));
+    return value.text().length() >= MIN_RANDOM_VALUE_LENGTH
+        && recorded.stream()
+            .noneMatch(
+                other ->
+                    other.execution().statement().values().contains(value)
+                        || other.getResult().rows().stream().anyMatch(row -> row.contains(value)))
+        && streamRepetitions(query)
+            .filter(UnknownReadFinder::foundNothing)
+            .map(other -> other.getTarget().getEqualities().selectColumns(column))
+            .anyMatch(
+                probed ->
+                    state
+                        .streamRows(query.getTarget().table())
+                        .anyMatch(
+                            row -> !row.isPreexisting() && row.getInitialRow().includes(probed)));
+  }
 
-private static boolean foundNothing(BoundStatement query) {
- return query.getResult().rows().stream().flatMap(List::stream).allMatch(cell -> query.getModel().isAggregate() && cell.toKeyText().equals("0"));
-}
+  private static boolean foundNothing(BoundStatement query) {
+    return query.getResult().rows().stream()
+        .flatMap(List::stream)
+        .allMatch(cell -> query.getModel().isAggregate() && cell.toKeyText().equals("0"));
+  }
 
-private boolean areRowsKnown(BoundScan scan) {
+  private boolean areRowsKnown(BoundScan scan) {
     Table table = scan.table();
     Row lookup = scan.getEqualities();
-    return state.isComplete(scan) || lookup.cells().values().stream().anyMatch(value -> GeneratedKeys.isGenerated(value.text()))
+    return state.isComplete(scan)
+        || lookup.cells().values().stream()
+            .anyMatch(value -> GeneratedKeys.isGenerated(value.text()))
         || !database.getBaseline(table).isEmpty()
-        ||  Stream.concat(
+        || Stream.concat(
                 state.streamRows(table).map(RowHistory::getInitialRow),
                 streamWrites(table).flatMap(write -> write.listInsertedRows().stream()))
             .anyMatch(row -> table.isSameRow(lookup, row));
@@ -265,7 +296,9 @@ private boolean areRowsKnown(BoundScan scan) {
   private Optional<String> findUnknownColumn(BoundScan scan, Predicate<String> isUsed) {
     for (RowHistory row : state.listSeedRows(scan.table())) {
       Row known = SeedBuilder.getKnownCells(row, database);
-      if (scan.identifies(known.withDefaults(row.getPlaceholders())) && scan.mayMatch(known) && !isStillExcluded(row, scan)) {
+      if (scan.identifies(known.withDefaults(row.getPlaceholders()))
+          && scan.mayMatch(known)
+          && !isStillExcluded(row, scan)) {
         for (String column : scan.table().listColumnNames()) {
           if (isUsed.test(column)
               && !known.getValue(column).isKnown()
@@ -278,15 +311,21 @@ private boolean areRowsKnown(BoundScan scan) {
     return Optional.empty();
   }
 
-  /** Whether {@code row} failed {@code scan} in the seed, and no write of the run can have made it pass. */
-private boolean isStillExcluded(RowHistory row, BoundScan scan) {
- return row.isExcludedFrom(scan) && streamWrites(scan.table())
-   .filter(write -> write.getTarget().identifies(row.getSeedRow()))
-   .filter(write -> scan.scan().filterColumns().stream().anyMatch(write.getModel()::assignsColumn))
-   .noneMatch(write -> scan.mayMatch(write.getAssignedCells()));
-}
+  /**
+   * Whether {@code row} failed {@code scan} in the seed, and no write of the run can have made it
+   * pass.
+   */
+  private boolean isStillExcluded(RowHistory row, BoundScan scan) {
+    return row.isExcludedFrom(scan)
+        && streamWrites(scan.table())
+            .filter(write -> write.getTarget().identifies(row.getSeedRow()))
+            .filter(
+                write ->
+                    scan.scan().filterColumns().stream().anyMatch(write.getModel()::assignsColumn))
+            .noneMatch(write -> scan.mayMatch(write.getAssignedCells()));
+  }
 
-private boolean wasOverwritten(Table table, Row row, String column) {
+  private boolean wasOverwritten(Table table, Row row, String column) {
     return streamWrites(table)
         .filter(write -> write.getTarget().identifies(row))
         .flatMap(write -> write.getModel().assignments().stream())
