@@ -35,8 +35,8 @@ final class PasswordAdvice {
       skipBody = true,
       optional = true)
   static @Nullable Boolean repeatMatch(@Argument(1) @Nullable String hash) {
-    boolean matched = AgentRuntime.getBackend().isReplay() && hash != null && consumeMatch(hash); return matched ? Boolean.TRUE
-        : null;
+    boolean matched = AgentRuntime.getBackend().isReplay() && hash != null && consumeMatch(hash);
+    return matched ? Boolean.TRUE : null;
   }
 
   @After(
