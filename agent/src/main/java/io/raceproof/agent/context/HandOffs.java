@@ -24,6 +24,11 @@ public final class HandOffs {
     }
   }
 
+  /** Returns true only if no object has a task. */
+  public boolean isEmpty() {
+    return tasks.isEmpty();
+  }
+
   public @Nullable Task take(Object element) {
     Deque<Task> waiting = tasks.get(element);
     if (waiting == null) {

@@ -208,9 +208,12 @@ public final class Task implements Joinable {
   }
 
   private List<Release> appendRelease(List<Release> list, StepPath branch, Label last) {
-    List<Release> extended = new ArrayList<>(list.size() + 1);
-    extended.addAll(list);
-    extended.add(new Release(scope.traceId, branch, last));
+    Release release = new Release(scope.traceId, branch, last);
+    if (list.size() <= 1) {
+      return list.isEmpty() ? List.of(release) : List.of(list.get(0), release);
+    }
+    List<Release> extended = new ArrayList<>(list);
+    extended.add(release);
     return extended;
   }
 

@@ -101,8 +101,11 @@ public final class BodyCapture {
     int kept = Math.min(count, MAX_BYTES - length);
     overflowed |= kept < count;
     if (length + kept > content.length) {
-      content =
-          Arrays.copyOf(content, Math.max(length + kept, Math.min(MAX_BYTES, 2 * content.length)));
+      // A declared length is trusted only as far as a stalled peer cannot waste much memory.
+      long capacity = Math.max(2L * content.length, Math.min(expectedLength, MAX_UNREAD_BYTES));
+      long limit =
+          expectedLength >= length + kept ? Math.min(expectedLength, MAX_BYTES) : MAX_BYTES;
+      content = Arrays.copyOf(content, Math.max(length + kept, (int) Math.min(limit, capacity)));
     }
     return kept;
   }

@@ -1,13 +1,13 @@
 package io.raceproof.agent.http;
 
 import io.raceproof.agent.redact.EntryCredentials;
+import io.raceproof.agent.redact.HeaderName;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -96,27 +96,49 @@ public final class HeaderCapture {
    * @param source if not null, {@code redactor} then replaces their credentials everywhere
    */
   List<HttpHeader> redactHeaders(Redactor redactor, EntryCredentials.@Nullable Source source) {
-    if (wrapped != null) {
-      return of(wrapped).redactHeaders(redactor, source);
-    }
-    List<HttpHeader> recorded = new ArrayList<>(fieldCount / 2);
-    for (int index = 0; index < fieldCount; index += 2) {
-      String name = fields[index].toLowerCase(Locale.ROOT);
-      if (isRecorded(name)) {
-        String value = fields[index + 1];
-        String redacted = redactor.redactHeader(name, value);
-        recorded.add(new HttpHeader(name, redacted));
-        if (source != null && !redacted.equals(value)) {
-          redactor.getCredentials().addHeader(value, redacted, source);
+    List<HttpHeader> recorded = listRecordedHeaders();
+    for (int index = 0; index < recorded.size(); index++) {
+      HttpHeader header = recorded.get(index);
+      String redacted = redactor.redactHeader(header.name(), header.value());
+      if (!redacted.equals(header.value())) {
+        recorded.set(index, new HttpHeader(header.name(), redacted));
+        if (source != null) {
+          redactor.getCredentials().addHeader(header.value(), redacted, source);
         }
       }
     }
     return recorded;
   }
 
+  private List<HttpHeader> listRecordedHeaders() {
+    List<HttpHeader> recorded = new ArrayList<>();
+    for (int index = 0; index < fieldCount; index += 2) {
+      String name = HeaderName.of(fields[index]).lowerCase();
+      if (isRecorded(name)) {
+        recorded.add(new HttpHeader(name, fields[index + 1]));
+      }
+    }
+    if (wrapped != null) {
+      wrapped.forEach(
+          (rawName, values) -> {
+            String name = HeaderName.of(rawName).lowerCase();
+            for (int index = 0, count = isRecorded(name) ? values.size() : 0;
+                index < count;
+                index++) {
+              recorded.add(new HttpHeader(name, Objects.requireNonNullElse(values.get(index), "")));
+            }
+          });
+    }
+    return recorded;
+  }
+
   private static boolean isRecorded(String lowerName) {
     return switch (lowerName) {
-      case "connection",
+      case CausalContext.HEADER_NAME,
+          ServerExchange.BODIES_HEADER_NAME,
+          "content-length",
+          "transfer-encoding",
+          "connection",
           "keep-alive",
           "upgrade",
           "http2-settings",

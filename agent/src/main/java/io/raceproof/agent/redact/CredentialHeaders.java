@@ -47,10 +47,7 @@ final class CredentialHeaders {
   }
 
   static boolean isCredential(String name) {
-    return switch (name) {
-      case "host", "accept", "accept-encoding", "content-type", "user-agent" -> false;
-      default -> containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
-    };
+    return containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
   }
 
   static String redact(String name, String value, Tokenizer tokenizer) {

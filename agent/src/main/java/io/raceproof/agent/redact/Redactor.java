@@ -194,7 +194,7 @@ public final class Redactor {
 
   /** Returns the value to record for the header {@code name}, which must be in lower case. */
   public String redactHeader(String name, String value) {
-    if (tokenizer != null && (CredentialHeaders.isCredential(name) || fields.containsName(name))) {
+    if (tokenizer != null && (HeaderName.of(name).credential() || fields.containsName(name))) {
       byte[] text = redactJwts(value.getBytes(StandardCharsets.ISO_8859_1), tokenizer);
       return CredentialHeaders.redact(
           name, new String(text, StandardCharsets.ISO_8859_1), tokenizer);

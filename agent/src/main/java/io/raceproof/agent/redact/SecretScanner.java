@@ -55,9 +55,13 @@ final class SecretScanner {
     // The first position of a name may lie before the text, if the name is short.
     long state = FIELD_MASK >>> SUFFIX_LENGTH;
     long matches = JavaSerialization.hasHeader(text) ? FIELD_MASK : 0;
-    for (byte character : text) {
-      state = ((state << 1) | FIRST_BITS) & accepting[character & 0xff];
-      matches |= state;
+    // Two overlapping halves are scanned together, because each step waits for the previous one.
+    int offset = Math.max(0, text.length - CardNumbers.MIN_DIGIT_COUNT) / 2;
+    long secondState = 0;
+    for (int index = 0; index < text.length - offset; index++) {
+      state = ((state << 1) | FIRST_BITS) & accepting[text[index] & 0xff];
+      secondState = ((secondState << 1) | FIRST_BITS) & accepting[text[index + offset] & 0xff];
+      matches |= state | secondState;
     }
     return matches;
   }

@@ -19,6 +19,10 @@ public final class WeakIdentityMap<K, V> {
     return entries.isEmpty() ? null : entries.get(new LookupKey(key));
   }
 
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   public void put(K key, V value) {
     removeCollectedKeys();
     entries.put(new WeakKey(key, collectedKeys), value);

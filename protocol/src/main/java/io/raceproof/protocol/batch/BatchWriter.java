@@ -69,8 +69,8 @@ public final class BatchWriter {
   public Bytes finishBatch(BatchHeader header) {
     scratch.clear();
     scratch.writeSection(metadata);
-    scratch.writeRaw(content.array(), 0, content.length());
-    byte[] payload = Zstd.compress(scratch.toBytes().unwrap(), COMPRESSION_LEVEL);
+    Bytes uncompressed = scratch.toBytesWithTail(content.array(), content.length());
+    byte[] payload = Zstd.compress(uncompressed.unwrap(), COMPRESSION_LEVEL);
     Bytes batch =
         new BatchSections(
                 baseMicros,
@@ -79,7 +79,7 @@ public final class BatchWriter {
                 toArray(keyIndexes.keySet()),
                 List.copyOf(siteIndexes.keySet()),
                 ByteBuffer.wrap(accesses.array(), 0, accesses.length()),
-                scratch.length(),
+                uncompressed.length(),
                 ByteBuffer.wrap(payload))
             .encodeBatch(header, scratch);
 

@@ -101,6 +101,14 @@ public final class ByteWriter {
     return Bytes.wrap(Arrays.copyOf(array, length));
   }
 
+  /** As {@link #writeRaw} followed by {@link #toBytes}, but copies {@code tail} only once. */
+  public Bytes toBytesWithTail(byte[] tail, int count) {
+    byte[] joined = new byte[length + count];
+    System.arraycopy(array, 0, joined, 0, length);
+    System.arraycopy(tail, 0, joined, length, count);
+    return Bytes.wrap(joined);
+  }
+
   private void ensureCapacity(int count) {
     if (count > array.length - length) {
       array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));

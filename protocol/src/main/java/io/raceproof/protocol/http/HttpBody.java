@@ -12,9 +12,11 @@ public record HttpBody(Capture capture, Bytes content) {
     return new HttpBody(Capture.COMPLETE, content);
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeEnum(capture);
-    writer.writeBytes(content);
+  /** Returns what {@code head} holds, followed by this body. */
+  Bytes encodeAfter(ByteWriter head) {
+    head.writeEnum(capture);
+    head.writeVarLong(content.length());
+    return head.toBytesWithTail(content.unwrap(), content.length());
   }
 
   static HttpBody readFrom(ByteReader reader) {

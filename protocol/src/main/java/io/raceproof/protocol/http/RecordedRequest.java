@@ -27,12 +27,11 @@ public record RecordedRequest(String method, String uri, List<HttpHeader> header
   }
 
   public Bytes encode() {
-    ByteWriter writer = new ByteWriter(128 + body.content().length());
+    ByteWriter writer = new ByteWriter(128);
     writer.writeString(method);
     writer.writeString(uri);
     HttpHeader.writeAll(headers, writer);
-    body.writeTo(writer);
-    return writer.toBytes();
+    return body.encodeAfter(writer);
   }
 
   /** Returns {@code uri} without its query. */

@@ -20,10 +20,9 @@ public record RecordedResponse(int status, List<HttpHeader> headers, HttpBody bo
   }
 
   public Bytes encode() {
-    ByteWriter writer = new ByteWriter(64 + body.content().length());
+    ByteWriter writer = new ByteWriter(64);
     writer.writeVarLong(status);
     HttpHeader.writeAll(headers, writer);
-    body.writeTo(writer);
-    return writer.toBytes();
+    return body.encodeAfter(writer);
   }
 }

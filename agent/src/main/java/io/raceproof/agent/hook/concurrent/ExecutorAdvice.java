@@ -44,7 +44,7 @@ final class ExecutorAdvice {
 
   @AtCall(type = POOL, method = "runWorker", call = "run")
   static Runnable bindCommand(@This Runnable command) {
-    Object submitted = Forked.findPropagated(command);
+    Object submitted = QUEUED.isEmpty() ? null : Forked.findPropagated(command);
     return Forked.bind(command, submitted == null ? null : QUEUED.take(submitted));
   }
 
