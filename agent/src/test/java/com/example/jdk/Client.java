@@ -1,5 +1,10 @@
 package com.example.jdk;
 
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.reactive.ReactorClientHttpConnector;
+import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.publisher.Mono;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,6 +37,7 @@ public enum Client {
   URL_CONNECTION,
   APACHE_4,
   APACHE_5,
+  WEB_CLIENT,
   OKHTTP,
   OKHTTP_ENQUEUE;
 
@@ -44,6 +50,7 @@ public enum Client {
         case URL_CONNECTION -> postWithUrlConnection(url, body, timeoutMillis);
         case APACHE_4 -> postWithApache4(url, body, timeoutMillis);
         case APACHE_5 -> postWithApache5(url, body, timeoutMillis);
+        case WEB_CLIENT -> postWithWebClient(url, body, timeoutMillis);
         case OKHTTP, OKHTTP_ENQUEUE -> postWithOkHttp(url, body, timeoutMillis);
       };
     } catch (InterruptedException | ExecutionException failure) {
@@ -114,6 +121,28 @@ public enum Client {
       return client.execute(
           request,
           response -> response.getCode() + " " + readText(response.getEntity().getContent()));
+    }
+  }
+
+  private static String postWithWebClient(String url, String body, int timeoutMillis) throws IOException {
+    var client = reactor.netty.http.client.HttpClient.create().responseTimeout(Duration.ofMillis(timeoutMillis));
+    try {
+      ResponseEntity<String> response =
+          WebClient.builder()
+              .clientConnector(new ReactorClientHttpConnector(client))
+              .build()
+              .post()
+              .uri(url)
+              .bodyValue(body)
+              .retrieve()
+              .onRawStatus(status -> status >= 400, unused -> Mono.empty())
+              .toEntity(String.class)
+              .timeout(Duration.ofMinutes(2))
+              .block();
+      // No status accessor is binary compatible from Spring 5 to 7.
+      return response.toString().substring(1, 5) + response.getBody();
+    } catch (RuntimeException failure) {
+      throw new IOException(NestedExceptionUtils.getMostSpecificCause(failure));
     }
   }
 

@@ -36,4 +36,17 @@ public final class AgentRuntime {
   static SiteCapture getSites() {
     return sites;
   }
+
+  /** Runs {@code recording} for a hook's wrapper, which has no bridge to keep failures from the host. */
+  public static void runGuarded(String library, Runnable recording) {
+    try {
+      recording.run();
+    } catch (RuntimeException | LinkageError failure) {
+      String cause =
+          failure instanceof LinkageError
+              ? "unsupported version: " + failure
+              : "recording failed: " + failure.getClass().getName();
+      backend.reportHookFailure(library, cause);
+    }
+  }
 }

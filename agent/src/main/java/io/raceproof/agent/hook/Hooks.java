@@ -62,6 +62,8 @@ public final class Hooks {
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),
           Hook.forBootstrap(
               "spring-password", ROOT + "password", "org.springframework.security.crypto."),
+Hook.forLibrary("reactor-netty", ROOT + "reactornetty", "reactor.netty.http.client.HttpClientConnect"),
+Hook.forLibrary("reactor", ROOT + "reactor", "reactor.core.publisher.Blocking"),
           Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(
@@ -73,7 +75,6 @@ public final class Hooks {
               "org.sqlite.JDBC",
               "io.undertow.",
               "org.springframework.web.reactive.",
-              "reactor.netty.",
               "org.apache.hc.client5.http.impl.async.",
               "org.eclipse.jetty.client."),
           Hook.forLibrary("jdk-http-client", ROOT + "jdkclient", "jdk.internal.net.http."));

@@ -11,7 +11,7 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Makes sockets and the JDK's HTTP client time out on the router's order, and never otherwise. */
+/** Makes sockets, Netty and the JDK's HTTP client time out on the router's order, and never otherwise. */
 final class ClientTimeoutAdvice {
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
 
@@ -45,6 +45,11 @@ final class ClientTimeoutAdvice {
 
   @Before(type = "jdk.internal.net.http.HttpClientImpl", method = "registerTimer(", skipBody = true)
   static Boolean ignoreClientTimer() {
+    return true;
+  }
+
+  @Before(type = "io.netty.handler.timeout.ReadTimeoutHandler", method = "readTimedOut(", skipBody = true)
+  static Boolean ignoreNettyReadTimeout() {
     return true;
   }
 

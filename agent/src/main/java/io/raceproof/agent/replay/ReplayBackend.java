@@ -28,6 +28,7 @@ public final class ReplayBackend implements Backend {
           "replay",
           ReplayBackend.class.getPackageName(),
           "com.nimbusds.jwt.proc.Default",
+          "io.netty.handler.timeout.ReadTimeoutHandler",
           "io.netty.resolver.Default",
           "java.net.InetAddress",
           "java.security.Signature",
@@ -37,6 +38,7 @@ public final class ReplayBackend implements Backend {
           "javax.crypto.Mac",
           "jdk.internal.net.http.",
           "org.springframework.security.oauth2.jwt.JwtDecoderProvider",
+          "reactor.core.publisher.MonoDelay",
           "sun.nio.ch.N",
           "sun.security.ssl.");
 

@@ -1,5 +1,6 @@
 package io.raceproof.agent.replay;
 
+import java.util.stream.Stream;
 import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -19,6 +20,7 @@ final class SchedulerAdvice {
   private static final String EXECUTOR = "java.util.concurrent.ScheduledThreadPoolExecutor";
   private static final String EXECUTOR_TASK = EXECUTOR + "$ScheduledFutureTask";
   private static final String FUTURE = "java.util.concurrent.CompletableFuture";
+  private static final String REACTOR_DELAY = "reactor.core.publisher.MonoDelay";
 
   /** Since JDK 25, {@code CompletableFuture} delays its tasks in a fork-join pool. */
   private static final String POOL_TASK =
@@ -49,6 +51,22 @@ final class SchedulerAdvice {
       method = {"orTimeout(", "completeOnTimeout("})
   static void endTimeout() {
     SUBMISSION.get().kind = TimerKind.DELAYED_JOB;
+  }
+
+  /** Reactor's {@code timeout} operator subscribes to a delay, which must not count as a sleep. */
+  @Before(type = REACTOR_DELAY, method = "subscribe(")
+  static void beginReactorDelay() {
+    Stream.of(new Throwable().getStackTrace())
+        .filter(frame -> frame.getClassName().startsWith("reactor.") && !frame.getMethodName().equals("subscribe"))
+        .findFirst()
+        .filter(frame -> frame.getClassName().matches(".*\\.(Mono|Flux)Timeout.*"))
+        .filter(frame -> !frame.getMethodName().equals("handleTimeout"))
+        .ifPresent(frame -> beginTimeout());
+  }
+
+  @After(type = REACTOR_DELAY, method = "subscribe(")
+  static void endReactorDelay() {
+    endTimeout();
   }
 
   @Before(type = EXECUTOR, method = "triggerTime(J)")

@@ -59,17 +59,4 @@ final class GrpcAdvice {
         ? Math.max(nanos, UNREACHED_DEADLINE_NANOS)
         : nanos;
   }
-
-  /** Runs {@code recording} for a wrapper, which has no bridge to keep failures from the host. */
-  static void runGuarded(Runnable recording) {
-    try {
-      recording.run();
-    } catch (RuntimeException | LinkageError failure) {
-      String cause =
-          failure instanceof LinkageError
-              ? "unsupported version: " + failure
-              : "recording failed: " + failure.getClass().getName();
-      AgentRuntime.getBackend().reportHookFailure(LIBRARY, cause);
-    }
-  }
 }

@@ -23,7 +23,7 @@ final class RecordingInterceptor implements ServerInterceptor {
     AtomicReference<@Nullable ServerExchange> started = new AtomicReference<>();
     // In some versions one hooked builder delegates to the other, which adds this class twice.
     if (!(call instanceof TracedServerCall) && AgentRuntime.getBackend().isEnabled()) {
-      GrpcAdvice.runGuarded(() -> started.set(beginExchange(call, headers)));
+      AgentRuntime.runGuarded(GrpcAdvice.LIBRARY, () -> started.set(beginExchange(call, headers)));
     }
     ServerExchange exchange = started.get();
     return exchange == null

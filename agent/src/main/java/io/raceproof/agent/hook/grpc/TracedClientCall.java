@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.grpc;
 
-import static io.raceproof.agent.hook.grpc.GrpcAdvice.runGuarded;
+import static io.raceproof.agent.context.AgentRuntime.runGuarded;
+import static io.raceproof.agent.hook.grpc.GrpcAdvice.LIBRARY;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -48,7 +49,7 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
 
   @Override
   public void start(Listener<R> responseListener, Metadata headers) {
-    runGuarded(() -> listener = beginExchange(responseListener, headers));
+    runGuarded(LIBRARY, () -> listener = beginExchange(responseListener, headers));
     super.start(listener == null ? responseListener : listener, headers);
   }
 
@@ -56,7 +57,7 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
   public void sendMessage(Q message) {
     if (listener != null) {
       BodyCapture body = listener.exchange.getRequestBody();
-      runGuarded(() -> MessageType.captureMessage(method.getRequestMarshaller(), message, body));
+      runGuarded(LIBRARY, () -> MessageType.captureMessage(method.getRequestMarshaller(), message, body));
     }
     super.sendMessage(message);
   }
@@ -87,7 +88,7 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     @Override
     public void onHeaders(Metadata headers) {
       try (Activation ignored = activateTask()) {
-        runGuarded(() -> MetadataCapture.addHeaders(capture, headers));
+        runGuarded(LIBRARY, () -> MetadataCapture.addHeaders(capture, headers));
         super.onHeaders(headers);
       }
     }
@@ -95,7 +96,7 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     @Override
     public void onMessage(R message) {
       try (Activation ignored = activateTask()) {
-        runGuarded(
+        runGuarded(LIBRARY, 
             () -> {
               schemaHeader = MessageType.getSchemaHeader(method.getResponseMarshaller());
               MessageType.captureMessage(
@@ -108,11 +109,11 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     @Override
     public void onClose(Status status, Metadata trailers) {
       try (Activation ignored = activateTask()) {
-        runGuarded(() -> endExchange(status, trailers));
+        runGuarded(LIBRARY, () -> endExchange(status, trailers));
         FutureCompletions.runCompletion(exchange, () -> super.onClose(status, trailers));
       } finally {
         if (task != null) {
-          runGuarded(task::end);
+          runGuarded(LIBRARY, task::end);
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.grpc;
 
-import static io.raceproof.agent.hook.grpc.GrpcAdvice.runGuarded;
+import static io.raceproof.agent.context.AgentRuntime.runGuarded;
+import static io.raceproof.agent.hook.grpc.GrpcAdvice.LIBRARY;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -38,13 +39,13 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   @Override
   public void sendHeaders(Metadata headers) {
-    runGuarded(() -> MetadataCapture.addHeaders(capture, headers));
+    runGuarded(LIBRARY, () -> MetadataCapture.addHeaders(capture, headers));
     super.sendHeaders(headers);
   }
 
   @Override
   public void sendMessage(R message) {
-    runGuarded(
+    runGuarded(LIBRARY, 
         () -> {
           Marshaller<R> marshaller = getMethodDescriptor().getResponseMarshaller();
           schemaHeader = MessageType.getSchemaHeader(marshaller);
@@ -55,7 +56,7 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   @Override
   public void close(Status status, Metadata trailers) {
-    runGuarded(
+    runGuarded(LIBRARY, 
         () -> {
           capture.add(GrpcMapping.SCHEMA_HEADER, schemaHeader);
           endExchange(status, trailers, capture);
@@ -77,7 +78,7 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       callback.run();
     } catch (RuntimeException | Error failure) {
       // The server answers UNKNOWN without calling close.
-      runGuarded(
+      runGuarded(LIBRARY, 
           () -> {
             HeaderCapture headers = new HeaderCapture();
             headers.add(GrpcMapping.SCHEMA_HEADER, "");
@@ -95,7 +96,7 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     @Override
     public void onMessage(Q message) {
       Marshaller<Q> marshaller = getMethodDescriptor().getRequestMarshaller();
-      runGuarded(() -> MessageType.captureMessage(marshaller, message, exchange.getRequestBody()));
+      runGuarded(LIBRARY, () -> MessageType.captureMessage(marshaller, message, exchange.getRequestBody()));
       dispatchCallback(() -> super.onMessage(message));
     }
 
@@ -117,7 +118,7 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     @Override
     public void onCancel() {
       dispatchCallback(super::onCancel);
-      runGuarded(exchange::complete);
+      runGuarded(LIBRARY, exchange::complete);
     }
   }
 }

@@ -40,14 +40,6 @@ final class UnsupportedAdvice {
     AgentRuntime.getBackend().countUnwatched("spring-webflux", "request");
   }
 
-  @After(
-      type = "reactor.netty.http.client.HttpClientOperations",
-      method = "<init>",
-      optional = true)
-  static void countReactorCall() {
-    AgentRuntime.getBackend().countUnwatched("reactor-netty", "call");
-  }
-
   @Before(
       type = "org.apache.hc.client5.http.impl.async.InternalAbstractHttpAsyncClient",
       method = "doExecute",

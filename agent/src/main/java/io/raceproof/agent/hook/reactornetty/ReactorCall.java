@@ -1,0 +1,118 @@
+package io.raceproof.agent.hook.reactornetty;
+
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.context.Joinable;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.agent.http.HeaderCapture;
+import io.raceproof.agent.http.RequestHead;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+/**
+ * One subscription to a request, with the task in which the operators after it run on the event
+ * loop. Thread-safe.
+ */
+final class ReactorCall implements Joinable {
+  static final String LIBRARY = "reactor-netty";
+
+  private final Call call;
+  private final @Nullable Task caller = Tracer.getCurrentTask();
+  private final @Nullable Task continuation = Tracer.forkCurrentTask();
+  private String method = "";
+  private @Nullable URI url;
+  private @Nullable ClientExchange exchange;
+  private boolean responded;
+  private boolean ended;
+
+  ReactorCall(Call call) {
+    this.call = call;
+  }
+
+  synchronized void setDestination(String requestMethod, URI requestUrl) {
+    method = requestMethod;
+    url = requestUrl;
+  }
+
+  /** Returns false for a redirect, as opposed to a retry after a stale pooled connection. */
+  synchronized boolean beginAttempt() {
+    if (responded) {
+      AgentRuntime.getBackend().reportHookFailure(LIBRARY, "followed redirect");
+    }
+    return !responded;
+  }
+
+  String formatContextHeader() {
+    return call.formatContextHeader();
+  }
+
+  /** Only the first call's {@code headers} count. */
+  synchronized ClientExchange obtainExchange(Iterable<Map.Entry<String, String>> headers) {
+    if (exchange == null) {
+      try (Activation ignored = Tracer.activateWorker(caller)) {
+        RequestHead head = RequestHead.forCall(method, Objects.requireNonNull(url), captureHeaders(headers));
+        exchange = new ClientExchange(call, head);
+      }
+    }
+    return exchange;
+  }
+
+  ClientExchange getExchange() {
+    return obtainExchange(List.of());
+  }
+
+  /** Must run in the continuation, which it orders after the callee. */
+  synchronized ClientExchange.NextAction receiveResponse(int status, Iterable<Map.Entry<String, String>> headers) {
+    responded = true;
+    ClientExchange.NextAction action = getExchange().receiveResponse(status, captureHeaders(headers));
+    Tracer.join(call);
+    return action;
+  }
+
+  /** Operators also cancel a subscription that has delivered its response. */
+  synchronized void cancelCall() {
+    if (!responded) {
+      failCall(new TimeoutException());
+    }
+  }
+
+  synchronized void failCall(Throwable failure) {
+    if (url != null) {
+      getExchange().fail(failure);
+    }
+  }
+
+  synchronized Activation activateContinuation() {
+    return Tracer.activateWorker(ended ? null : continuation);
+  }
+
+  void endContinuation() {
+    synchronized (this) {
+      ended = true;
+    }
+    if (continuation != null) {
+      continuation.end();
+    }
+  }
+
+  /** The continuation wakes a blocked caller before it ends. */
+  @Override
+  public synchronized void joinInto(Task joiner) {
+    call.joinInto(joiner);
+    if (continuation != null) {
+      continuation.release().joinInto(joiner);
+    }
+  }
+
+  private static HeaderCapture captureHeaders(Iterable<Map.Entry<String, String>> headers) {
+    HeaderCapture capture = new HeaderCapture();
+    headers.forEach(header -> capture.add(header.getKey(), header.getValue()));
+    return capture;
+  }
+}

@@ -1,0 +1,62 @@
+package io.raceproof.agent.hook.reactornetty;
+
+import io.raceproof.agent.context.AwaitedWork;
+import io.raceproof.agent.context.Call;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.This;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import io.raceproof.agent.weave.Advice.Field;
+import reactor.core.CoreSubscriber;
+import reactor.netty.Connection;
+
+/** Begins a call where a Reactor Netty request is subscribed to, and taps its connection. */
+final class ReactorNettyAdvice {
+  private static final String CONNECT = "reactor.netty.http.client.HttpClientConnect$MonoHttpConnect";
+  private static final String HANDLER = "reactor.netty.http.client.HttpClientConnect$HttpClientHandler";
+
+  /** Passes a call from {@code subscribe} to the handler that it constructs. */
+  private static final ThreadLocal<@Nullable ReactorCall> SUBSCRIBING = new ThreadLocal<>();
+
+  private static final WeakIdentityMap<Object, ReactorCall> CALLS = new WeakIdentityMap<>();
+
+  private ReactorNettyAdvice() {}
+
+  @Before(type = CONNECT, method = "subscribe(Lreactor/core/CoreSubscriber;)", replaceArgument = 0)
+  static CoreSubscriber<Object> beginCall(@Argument(0) CoreSubscriber<Object> subscriber) {
+    Call call = Call.begin();
+    if (call == null) {
+      SUBSCRIBING.remove();
+      return subscriber;
+    }
+    ReactorCall started = new ReactorCall(call);
+    AwaitedWork awaited = subscriber.currentContext().getOrDefault(AwaitedWork.class, null);
+    if (awaited != null) {
+      awaited.addWork(started);
+    }
+    SUBSCRIBING.set(started);
+    return new ConnectionSubscriber(subscriber, started);
+  }
+
+  @After(type = HANDLER, method = "<init>")
+  static void attachCall(@This Object handler, @Field("method") Object method, @Field("toURI") Object url) {
+    ReactorCall call = SUBSCRIBING.get();
+    SUBSCRIBING.remove();
+    if (call != null) {
+      call.setDestination(method.toString(), URI.create(url.toString()));
+      CALLS.put(handler, call);
+    }
+  }
+
+  @Before(type = HANDLER, method = "requestWithBody(")
+  static void addRecorder(@This Object handler, @Argument(0) Connection connection) {
+    ReactorCall call = CALLS.get(handler);
+    if (call != null && call.beginAttempt()) {
+      // The pool removes the handler when the connection is released.
+      connection.addHandlerLast("raceproof", new RecordingHandler(call));
+    }
+  }
+}
