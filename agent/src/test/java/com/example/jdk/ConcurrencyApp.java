@@ -1,5 +1,7 @@
 package com.example.jdk;
 
+import java.util.function.Function;
+import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -49,7 +51,7 @@ public final class ConcurrencyApp {
   private final HttpClient client = HttpClient.newHttpClient();
   private final ExecutorService pool = Executors.newCachedThreadPool();
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(1);
-  private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
+  private final LinkedBlockingQueue<String> queue = new LinkedBlockingQueue<>();
 
   private interface Action {
     void run() throws Exception;
@@ -154,6 +156,7 @@ public final class ConcurrencyApp {
     addIdiom("execute", () -> pool.execute(() -> mark("inner")));
     addIdiom("one-way", () -> markAsync("inner"));
     addIdiom("timer", () -> new Timer().schedule(createTimerTask("inner", 1), 1));
+    addIdiom("queue-reference", () -> List.of("inner").forEach(queue::add));
     addIdiom("queue", () -> queue.put("inner"));
     addIdiom(
         "get-timeout",
@@ -232,6 +235,9 @@ public final class ConcurrencyApp {
 
   private static String consumeValues() {
     LongSupplier reference = System::currentTimeMillis;
+    LongSupplier boundReference = new Random()::nextLong;
+    Supplier<Date> constructorReference = Date::new;
+    Function<ZoneOffset, ZonedDateTime> factoryReference = ZonedDateTime::now;
     UUID id = UUID.randomUUID();
     new SecureRandom().nextBytes(new byte[16]);
     return List.of(
@@ -239,6 +245,9 @@ public final class ConcurrencyApp {
             id.getLeastSignificantBits(),
             System.nanoTime(),
             reference.getAsLong() * 1_000_000,
+            boundReference.getAsLong(),
+            constructorReference.get().getTime() * 1_000_000,
+            Duration.between(Instant.EPOCH, factoryReference.apply(ZoneOffset.UTC)).toNanos(),
             new Date().getTime() * 1_000_000,
             Duration.between(Instant.EPOCH, Instant.now()).toNanos(),
             Duration.between(Instant.EPOCH, ZonedDateTime.now(ZoneOffset.UTC)).toNanos(),

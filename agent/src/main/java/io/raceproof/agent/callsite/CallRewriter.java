@@ -23,12 +23,11 @@ final class CallRewriter extends MethodVisitor {
   @Override
   public void visitMethodInsn(
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
-    if (owner.equals("java/util/Date") && name.equals("<init>") && descriptor.equals("()V")) {
+    if (isCurrentDate(owner, name, descriptor)) {
       invokeReplacement("currentTimeMillis", new Replacement(TIME_CALLS, "(I)J", true));
       super.visitMethodInsn(opcode, owner, name, "(J)V", false);
     } else if (opcode == Opcodes.INVOKESTATIC
-        && name.equals("now")
-        && owner.startsWith("java/time/")) {
+        && isNow(owner, name)) {
       int parametersEnd = descriptor.indexOf(')');
       invokeReplacement(
           "fixClock",
@@ -50,31 +49,26 @@ final class CallRewriter extends MethodVisitor {
   }
 
   @Override
-  public void visitInvokeDynamicInsn(
-      String name, String descriptor, Handle bootstrap, Object... arguments) {
-    Object[] rewritten = arguments;
-    // Serializable lambdas use altMetafactory, and must keep their target.
-    if (bootstrap.getName().equals("metafactory")
-        && arguments.length == 3
-        && arguments[1] instanceof Handle target) {
-      Replacement replacement = replacements.findForReference(target, descriptor);
-      if (replacement != null) {
-        rewritten = arguments.clone();
-        rewritten[1] =
-            new Handle(
-                Opcodes.H_INVOKESTATIC,
-                replacement.holder(),
-                target.getName(),
-                replacement.descriptor(),
-                false);
-      }
-    }
-    super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
-  }
-
-  @Override
   public void visitMaxs(int maxStack, int maxLocals) {
     super.visitMaxs(maxStack + ADDED_STACK_SLOTS, maxLocals);
+  }
+
+  /** Whether a call of the method that {@code target} references is rewritten. */
+  static boolean isRewritten(Handle target, Replacements replacements) {
+    String owner = target.getOwner();
+    String name = target.getName();
+    boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
+    return isCurrentDate(owner, name, target.getDesc())
+        || (isStatic && isNow(owner, name))
+        || (target.getTag() != Opcodes.H_INVOKESPECIAL && replacements.findForCall(owner, name, target.getDesc(), isStatic) != null);
+  }
+
+  private static boolean isCurrentDate(String owner, String name, String descriptor) {
+    return owner.equals("java/util/Date") && name.equals("<init>") && descriptor.equals("()V");
+  }
+
+  private static boolean isNow(String owner, String name) {
+    return name.equals("now") && owner.startsWith("java/time/");
   }
 
   private void invokeReplacement(String name, Replacement replacement) {

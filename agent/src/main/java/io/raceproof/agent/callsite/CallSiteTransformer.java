@@ -66,7 +66,7 @@ public final class CallSiteTransformer implements ClassFileTransformer {
         return null;
       }
       Weaver.checkAgentVisible(loader);
-      return rewriteClass(reader, className);
+      return ClassRewriter.rewriteClass(reader, replacements);
     } catch (ClassNotFoundException | RuntimeException failure) {
       unwatched.reportHookFailure("time-and-random", "cannot rewrite " + className);
       return null;
@@ -80,17 +80,5 @@ public final class CallSiteTransformer implements ClassFileTransformer {
       }
     }
     return false;
-  }
-
-  private byte[] rewriteClass(ClassReader reader, String className) {
-    return MethodRewriter.rewriteClass(
-        reader,
-        (access, name, descriptor, output) -> {
-          // The number in lambda$handle$3 changes when another lambda is added.
-          String stableName =
-              name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
-          return new CallRewriter(
-              output, replacements, (int) Hashing.hashText(className + "." + stableName));
-        });
   }
 }

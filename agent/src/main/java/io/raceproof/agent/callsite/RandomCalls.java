@@ -25,16 +25,8 @@ public final class RandomCalls {
     return new UUID(high, low);
   }
 
-  public static UUID randomUUID() {
-    return randomUUID(0);
-  }
-
   public static double random(int caller) {
     return nextDouble(ThreadLocalRandom.current(), caller);
-  }
-
-  public static double random() {
-    return random(0);
   }
 
   public static boolean nextBoolean(RandomGenerator generator, int caller) {

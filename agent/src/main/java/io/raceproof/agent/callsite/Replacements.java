@@ -58,7 +58,7 @@ final class Replacements {
         CompletableFuture.class);
     addRule(
         QueueCalls.class,
-        "util/Queue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue util/concurrent/ConcurrentLinkedQueue util/concurrent/ConcurrentLinkedDeque",
+        "util/Queue util/AbstractQueue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue util/concurrent/ConcurrentLinkedQueue util/concurrent/ConcurrentLinkedDeque",
         Queue.class,
         BlockingQueue.class);
   }
@@ -88,23 +88,6 @@ final class Replacements {
       }
     }
     return null;
-  }
-
-  /**
-   * Finds the replacement of a method reference, which cannot pass a caller's hash. A bound
-   * reference links only if its receiver, in {@code factoryDescriptor}, has the parameter's type.
-   */
-  @Nullable Replacement findForReference(Handle target, String factoryDescriptor) {
-    Rule rule = rulesByOwner.get(target.getOwner());
-    String captured = factoryDescriptor.substring(0, factoryDescriptor.indexOf(')'));
-    boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
-    if (rule == null || (!isStatic && (rule.takesCaller || captured.equals("(")))) {
-      return null;
-    }
-    String descriptor = isStatic ? target.getDesc() : captured + target.getDesc().substring(1);
-    return getMethods(rule).contains(target.getName() + descriptor)
-        ? new Replacement(rule.getHolder(), descriptor, false)
-        : null;
   }
 
   private Set<String> getMethods(Rule rule) {

@@ -24,20 +24,8 @@ public final class TimeCalls {
         / NANOS_PER_MILLI;
   }
 
-  public static long currentTimeMillis() {
-    return currentTimeMillis(0);
-  }
-
   public static long nanoTime(int caller) {
     return Tracer.consumeValue(Source.MONOTONIC_NANOS, caller, System.nanoTime());
-  }
-
-  public static long nanoTime() {
-    return nanoTime(0);
-  }
-
-  public static Instant now() {
-    return instant(Clock.systemUTC(), 0);
   }
 
   /** Any other clock is fixed, or is application code that reads the time itself. */
