@@ -1,5 +1,6 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
@@ -135,7 +136,7 @@ final class LastQuantityRule implements HarmRule {
     }
 
     private StoredValue.Element replaceInElement(StoredValue.Element element) {
-      if (!element.name().toUtf8().equals(cell.resource().field())) {
+      if (!RedisText.escapeBytes(element.name()).equals(cell.resource().field())) {
         return element;
       }
       String member = cell.path().substring(cell.path().lastIndexOf('.') + 1);

@@ -17,17 +17,23 @@ final class CodecStrings {
 
   private CodecStrings() {}
 
-  /** Returns a field's name without Kryo's framing or JSON's quotes. */
+  /** Returns a field's name without a binary codec's header or JSON's quotes. */
   static String decodeName(Bytes encoded) {
     byte[] name = encoded.unwrap();
-    if (name.length > 2 && name[0] == KRYO_STRING) {
-      byte[] ascii = Arrays.copyOfRange(name, 1, name.length);
-      ascii[ascii.length - 1] &= (byte) ~END_MARK;
-      return new String(ascii, StandardCharsets.UTF_8);
+    if (name.length > 2 && name[0] == '"') {
+      return new String(name, 1, name.length - 2, StandardCharsets.UTF_8);
     }
-    return name.length > 2 && name[0] == '"'
-        ? new String(name, 1, name.length - 2, StandardCharsets.UTF_8)
-        : encoded.toUtf8();
+    String text = encoded.toUtf8();
+    if (name.length <= 2 || (text.charAt(0) >= ' ' && text.charAt(0) != 0xfffd)) {
+      return text;
+    }
+    int start = name.length - 1;
+    while (start > 0 && name[start - 1] >= ' ') {
+      start--;
+    }
+    byte[] ascii = Arrays.copyOfRange(name, start, name.length);
+    ascii[ascii.length - 1] &= (byte) ~END_MARK;
+    return new String(ascii, StandardCharsets.US_ASCII);
   }
 
   /**
@@ -38,8 +44,8 @@ final class CodecStrings {
     byte[] result = value;
     int start = 0;
     for (int index = 1; index < value.length; index++) {
-      // In UTF-8, such a byte never follows an ASCII character.
-      boolean marked = value[index] < 0 && endsLongNumber(value, index);
+      boolean endsString = value[0] == KRYO_STRING && value[1] > 0 && index == value.length - 1;
+boolean marked = value[index] < 0 && (endsString || endsLongNumber(value, index));
       if (marked || (start > 0 && index == value.length - 1)) {
         byte mark = (byte) (marked ? END_MARK : 0);
         byte[] segment = Arrays.copyOfRange(value, start, index + 1);
@@ -53,7 +59,7 @@ final class CodecStrings {
     return start == 0 ? redaction.apply(value) : result;
   }
 
-  /** Whether the byte at {@code index} is a marked digit that follows at least two digits. */
+  /** Whether the byte at {@code index} is a marked digit that follows at least two digits, as never in UTF-8. */
   private static boolean endsLongNumber(byte[] value, int index) {
     return isDigit(value[index] + END_MARK)
         && index >= 2
