@@ -1,10 +1,5 @@
 package com.example.jdk;
 
-import org.springframework.core.NestedExceptionUtils;
-import org.springframework.http.ResponseEntity;
-import org.springframework.http.client.reactive.ReactorClientHttpConnector;
-import org.springframework.web.reactive.function.client.WebClient;
-import reactor.core.publisher.Mono;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +24,11 @@ import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.springframework.core.NestedExceptionUtils;
+import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.reactive.ReactorClientHttpConnector;
+import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.publisher.Mono;
 
 /** The same POST through each supported client API. */
 public enum Client {
@@ -124,8 +124,11 @@ public enum Client {
     }
   }
 
-  private static String postWithWebClient(String url, String body, int timeoutMillis) throws IOException {
-    var client = reactor.netty.http.client.HttpClient.create().responseTimeout(Duration.ofMillis(timeoutMillis));
+  private static String postWithWebClient(String url, String body, int timeoutMillis)
+      throws IOException {
+    var client =
+        reactor.netty.http.client.HttpClient.create()
+            .responseTimeout(Duration.ofMillis(timeoutMillis));
     try {
       ResponseEntity<String> response =
           WebClient.builder()

@@ -26,8 +26,7 @@ final class CallRewriter extends MethodVisitor {
     if (isCurrentDate(owner, name, descriptor)) {
       invokeReplacement("currentTimeMillis", new Replacement(TIME_CALLS, "(I)J", true));
       super.visitMethodInsn(opcode, owner, name, "(J)V", false);
-    } else if (opcode == Opcodes.INVOKESTATIC
-        && isNow(owner, name)) {
+    } else if (opcode == Opcodes.INVOKESTATIC && isNow(owner, name)) {
       int parametersEnd = descriptor.indexOf(')');
       invokeReplacement(
           "fixClock",
@@ -60,7 +59,8 @@ final class CallRewriter extends MethodVisitor {
     boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
     return isCurrentDate(owner, name, target.getDesc())
         || (isStatic && isNow(owner, name))
-        || (target.getTag() != Opcodes.H_INVOKESPECIAL && replacements.findForCall(owner, name, target.getDesc(), isStatic) != null);
+        || (target.getTag() != Opcodes.H_INVOKESPECIAL
+            && replacements.findForCall(owner, name, target.getDesc(), isStatic) != null);
   }
 
   private static boolean isCurrentDate(String owner, String name, String descriptor) {

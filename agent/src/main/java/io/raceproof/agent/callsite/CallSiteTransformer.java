@@ -1,10 +1,8 @@
 package io.raceproof.agent.callsite;
 
 import io.raceproof.agent.site.CodeOwner;
-import io.raceproof.agent.weave.MethodRewriter;
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.agent.weave.Weaver;
-import io.raceproof.protocol.codec.Hashing;
 import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
 import org.jspecify.annotations.Nullable;

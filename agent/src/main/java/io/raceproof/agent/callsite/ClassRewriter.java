@@ -37,9 +37,14 @@ final class ClassRewriter extends ClassVisitor {
 
   @Override
   public MethodVisitor visitMethod(
-      int access, String name, String descriptor, @Nullable String signature, String @Nullable [] exceptions) {
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
     // The number in lambda$handle$3 changes when another lambda is added.
-    String stableName = name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
+    String stableName =
+        name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
     int callerHash = (int) Hashing.hashText(owner.replace('/', '.') + "." + stableName);
     MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
     return new MethodVisitor(api, new CallRewriter(output, replacements, callerHash)) {
@@ -73,7 +78,8 @@ final class ClassRewriter extends ClassVisitor {
     if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
       descriptor = Type.getMethodDescriptor(targetOwner);
     } else if (target.getTag() != Opcodes.H_INVOKESTATIC) {
-      descriptor = "(" + (captured.length > 0 ? captured[0] : targetOwner) + descriptor.substring(1);
+      descriptor =
+          "(" + (captured.length > 0 ? captured[0] : targetOwner) + descriptor.substring(1);
     }
     String name = "raceproof$reference$" + targetsByAdapter.size();
     Handle adapter = new Handle(Opcodes.H_INVOKESTATIC, owner, name, descriptor, isInterface);
@@ -84,7 +90,10 @@ final class ClassRewriter extends ClassVisitor {
   private void writeAdapter(Handle adapter, Handle target) {
     int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
     MethodVisitor code =
-        new CallRewriter(super.visitMethod(access, adapter.getName(), adapter.getDesc(), null, null), replacements, 0);
+        new CallRewriter(
+            super.visitMethod(access, adapter.getName(), adapter.getDesc(), null, null),
+            replacements,
+            0);
     code.visitCode();
     if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
       code.visitTypeInsn(Opcodes.NEW, target.getOwner());
@@ -101,7 +110,8 @@ final class ClassRewriter extends ClassVisitor {
           case Opcodes.H_NEWINVOKESPECIAL -> Opcodes.INVOKESPECIAL;
           default -> target.isInterface() ? Opcodes.INVOKEINTERFACE : Opcodes.INVOKEVIRTUAL;
         };
-    code.visitMethodInsn(opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
+    code.visitMethodInsn(
+        opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
     code.visitInsn(Type.getReturnType(adapter.getDesc()).getOpcode(Opcodes.IRETURN));
     code.visitMaxs(slotCount + 2, slotCount);
     code.visitEnd();

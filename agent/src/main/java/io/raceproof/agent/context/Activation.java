@@ -15,6 +15,7 @@ public final class Activation implements AutoCloseable {
   @Nullable Task ownTask;
   @Nullable Iteration iteration;
   @Nullable Invocation invocation;
+  @Nullable JobRun jobRun;
   boolean forksSuppressed;
   int sleepCount;
   long sleptNanos;

@@ -37,7 +37,10 @@ public final class AgentRuntime {
     return sites;
   }
 
-  /** Runs {@code recording} for a hook's wrapper, which has no bridge to keep failures from the host. */
+  /**
+   * Runs {@code recording} for a hook's wrapper, which has no bridge to keep failures from the
+   * host.
+   */
   public static void runGuarded(String library, Runnable recording) {
     try {
       recording.run();

@@ -2,9 +2,10 @@ package io.raceproof.agent.context;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+
 /**
- * The work that one Reactor {@code block()} subscribes to. It travels upstream in the subscriber's context,
- * with this class as its key. Thread-safe.
+ * The work that one Reactor {@code block()} subscribes to. It travels upstream in the subscriber's
+ * context, with this class as its key. Thread-safe.
  */
 public final class AwaitedWork implements Joinable {
   /** Later work is not joined, which omits order but never invents it. */

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -59,15 +60,17 @@ public final class Command {
 
   /** Ends this thread's loop iteration, and in replay mode gates a consumer's fetch. */
   public static CompletableFuture<Void> gatePoll(Operation pending, List<Access> accesses) {
-    Tracer.endIteration();
+    Tracer.beginPoll();
     Backend backend = AgentRuntime.getBackend();
     if (!backend.isReplay()) {
       return CompletableFuture.allOf();
     }
     Site site =
         AgentRuntime.getSites().captureSite(AgentRuntime.getSites().getEntrySite(""), null, 0);
+    long traceId = Tracer.findConsumerJob() == null ? 0 : ReplayEnvironment.CONSUMER_JOB_TRACE_ID;
     Step step =
-        Step.start(new EntryScope(0, site, AgentRuntime::getProcessRedactor), Label.of(0), site);
+        Step.start(
+            new EntryScope(traceId, site, AgentRuntime::getProcessRedactor), Label.of(0), site);
     return backend.gatePoll(step.createEvent(EventKind.COMMAND, 0, pending, accesses, List.of()));
   }
 

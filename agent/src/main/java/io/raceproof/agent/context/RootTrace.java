@@ -53,11 +53,16 @@ public final class RootTrace {
 
   /** Ends the root task and emits the entry, except for a job that did nothing. Idempotent. */
   public void end(Completion completion) {
-    boolean idleJob = getTask().isJob() && getTask().getNextStepPath().equals(FIRST_STEP);
+    boolean idleJob = getTask().isJob() && isIdle(getTask());
     if (!idleJob || AgentRuntime.getBackend().isReplay()) {
       getTask().end();
       emitEntry(completion);
     }
+  }
+
+  /** Whether the task of a root entry has taken no step. */
+  static boolean isIdle(Task root) {
+    return root.getNextStepPath().equals(FIRST_STEP);
   }
 
   void emitEntry(Completion completion) {

@@ -150,6 +150,26 @@ public final class Tracer {
     }
   }
 
+  /** Returns the name of the scheduled job on this thread, if its polls start deliveries. */
+  public static @Nullable String findConsumerJob() {
+    JobRun run = ThreadContext.getCurrent().top.jobRun;
+    return run != null && run.isConsumer() ? run.name : null;
+  }
+
+  /** Whether this thread handles a message, or runs a pass of a loop. */
+  public static boolean isInsideIteration() {
+    return ThreadContext.getCurrent().top.iteration != null;
+  }
+
+  /** Ends the previous poll's iteration. */
+  static void beginPoll() {
+    Activation top = ThreadContext.getCurrent().top;
+    if (top.jobRun != null) {
+      top.jobRun.beginPoll(top.iteration == null ? null : top.iteration.task());
+    }
+    endIteration();
+  }
+
   /** Runs {@code body} as one run of the job {@code name}, in a trace of its own. */
   public static void runJob(String name, Runnable body) {
     if (!AgentRuntime.getBackend().isEnabled()) {
@@ -158,10 +178,13 @@ public final class Tracer {
     }
     RootTrace job = RootTrace.startJob(name);
     Completion completion = Completion.FAILED;
-    try (Activation ignored = activate(job.getTask())) {
+    JobRun run = new JobRun(name, job.getTask());
+    try (Activation activation = activate(job.getTask())) {
+      activation.jobRun = run;
       body.run();
       completion = Completion.REPLIED;
     } finally {
+      run.end();
       job.end(completion);
     }
   }

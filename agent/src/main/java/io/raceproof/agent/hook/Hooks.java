@@ -40,7 +40,8 @@ public final class Hooks {
               "org.springframework.amqp.rabbit.listener.BlockingQueueConsumer"),
           Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
           Hook.forLibrary("redisson", ROOT + "redisson", "org.redisson."),
-          Hook.forLibrary("lettuce", ROOT + "lettuce", "io.lettuce.core.protocol."),
+          Hook.forLibrary(
+              "lettuce", ROOT + "lettuce", "io.lettuce.core.protocol.", "io.lettuce.core.pubsub."),
           Hook.forLibrary(
               "jdk-http-server",
               ROOT + "jdkserver",
@@ -62,8 +63,11 @@ public final class Hooks {
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),
           Hook.forBootstrap(
               "spring-password", ROOT + "password", "org.springframework.security.crypto."),
-Hook.forLibrary("reactor-netty", ROOT + "reactornetty", "reactor.netty.http.client.HttpClientConnect"),
-Hook.forLibrary("reactor", ROOT + "reactor", "reactor.core.publisher.Blocking"),
+          Hook.forLibrary(
+              "reactor-netty",
+              ROOT + "reactornetty",
+              "reactor.netty.http.client.HttpClientConnect"),
+          Hook.forLibrary("reactor", ROOT + "reactor", "reactor.core.publisher.Blocking"),
           Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(

@@ -11,7 +11,10 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Makes sockets, Netty and the JDK's HTTP client time out on the router's order, and never otherwise. */
+/**
+ * Makes sockets, Netty and the JDK's HTTP client time out on the router's order, and never
+ * otherwise.
+ */
 final class ClientTimeoutAdvice {
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
 
@@ -48,7 +51,10 @@ final class ClientTimeoutAdvice {
     return true;
   }
 
-  @Before(type = "io.netty.handler.timeout.ReadTimeoutHandler", method = "readTimedOut(", skipBody = true)
+  @Before(
+      type = "io.netty.handler.timeout.ReadTimeoutHandler",
+      method = "readTimedOut(",
+      skipBody = true)
   static Boolean ignoreNettyReadTimeout() {
     return true;
   }

@@ -1,6 +1,5 @@
 package io.raceproof.agent.replay;
 
-import java.util.stream.Stream;
 import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -13,6 +12,7 @@ import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the tasks of the JDK's scheduled executors to {@link DelayedTasks}. */
@@ -57,7 +57,10 @@ final class SchedulerAdvice {
   @Before(type = REACTOR_DELAY, method = "subscribe(")
   static void beginReactorDelay() {
     Stream.of(new Throwable().getStackTrace())
-        .filter(frame -> frame.getClassName().startsWith("reactor.") && !frame.getMethodName().equals("subscribe"))
+        .filter(
+            frame ->
+                frame.getClassName().startsWith("reactor.")
+                    && !frame.getMethodName().equals("subscribe"))
         .findFirst()
         .filter(frame -> frame.getClassName().matches(".*\\.(Mono|Flux)Timeout.*"))
         .filter(frame -> !frame.getMethodName().equals("handleTimeout"))

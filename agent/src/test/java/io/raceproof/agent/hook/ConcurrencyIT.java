@@ -72,7 +72,16 @@ class ConcurrencyIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"execute", "one-way", "timer", "queue", "queue-reference", "get-timeout", "after-response"})
+  @ValueSource(
+      strings = {
+        "execute",
+        "one-way",
+        "timer",
+        "queue",
+        "queue-reference",
+        "get-timeout",
+        "after-response"
+      })
   void unjoinedWorkStaysConcurrent(String idiom) throws Exception {
     Event inner = findMark(idiom, "inner");
     Event after = findMark(idiom, "after");

@@ -17,6 +17,12 @@ public record ReplayEnvironment(
   /** The router's status for a call that must time out. The agent turns it into an exception. */
   public static final int TIMEOUT_STATUS = 597;
 
+  /** Admits a job run that only polls for deliveries. Its polls carry this trace id. */
+  public static final long CONSUMER_JOB_TRACE_ID = -1;
+
+  /** Answers the gate of a subscriber's message that must not reach its handler. */
+  public static final long DISCARDED_TRACE_ID = -2;
+
   /** Parses the result of {@link #format()}. */
   public static ReplayEnvironment parse(String text) {
     String[] parts = text.split(",", -1);

@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record RedisPoll(
     RedisCommand command, KeyType keyType, List<Bytes> keys, boolean head, int timeoutIndex) {
+  /** Stands for a subscriber's receipt of one message, which no command asks for. */
+  static final String PUSH_NAME = "MESSAGE";
+
   /** Returns null unless {@code command} is a poll. */
   public static @Nullable RedisPoll parseCommand(RedisCommand command) {
     String name = command.name();
     int lastIndex = command.arguments().size() - 1;
     return switch (name) {
-      case "LPOP", "RPOP", "RPOPLPUSH", "LMOVE", "ZPOPMIN", "ZPOPMAX" ->
+      case "LPOP", "RPOP", "RPOPLPUSH", "LMOVE", "ZPOPMIN", "ZPOPMAX", PUSH_NAME ->
           createPop(command, List.of(command.getArgument(0)), 2, -1);
       case "BRPOPLPUSH", "BLMOVE" ->
           createPop(command, List.of(command.getArgument(0)), 2, lastIndex);

@@ -1,8 +1,8 @@
 package io.raceproof.replay.oracle;
 
-import io.raceproof.protocol.redis.RedisText;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.run.StoredValue;
 import java.math.BigDecimal;
@@ -29,7 +29,8 @@ final class Cells {
       for (StoredValue.Element element : entry.value().elements()) {
         Resource resource =
             mask.maskResource(
-                new Resource(entry.key().store(), entry.key().key(), RedisText.escapeBytes(element.name())));
+                new Resource(
+                    entry.key().store(), entry.key().key(), RedisText.escapeBytes(element.name())));
         String text = Text.decodeBytes(element.value());
         if (entry.value().shape() == StoredValue.Shape.SEQUENCE) {
           countElement(resource, "", text);

@@ -1,9 +1,9 @@
 package io.raceproof.replay.oracle;
 
-import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.run.StoredValue;

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.router.LoopbackServer;
 import io.raceproof.replay.router.Router;
@@ -201,6 +202,26 @@ public final class LocalTestbed implements Testbed {
   @Override
   public List<Event> takeCompletedEvents() {
     return run.takeCompletedEvents();
+  }
+
+  @Override
+  public void awaitQuiescence() {
+    stepper.runStep(() -> {});
+  }
+
+  @Override
+  public void discardDelivery(Gate.Delivery gate) {
+    stepper.runStep(
+        () -> waits.releaseWait(waits.getWait(gate), ReplayEnvironment.DISCARDED_TRACE_ID));
+  }
+
+  @Override
+  public Optional<Runnable> findConsumerJobStart(Origin origin, String jobName) {
+    return waits
+        .listWaits(wait -> origin.equals(wait.process().getOrigin()) && wait.isStartOf(jobName))
+        .stream()
+        .findFirst()
+        .map(wait -> () -> stepper.startConsumerJob(wait));
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.raceproof.replay.sandbox;
 
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.replay.quiescence.QuiescenceDetector;
+import io.raceproof.replay.store.StoreDrivers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +77,7 @@ final class Stepper {
     }
     // A consumer that pauses between polls goes on to its next poll.
     releaseWaits(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) && waits.isConsumerThread(wait));
+    requireIdleConsumerJobs();
     if (!queuedJobs.isEmpty()) {
       tryStartJob(queuedJobs.get(0));
     }
@@ -99,6 +102,25 @@ final class Stepper {
     throw process.createFailure(
         "did not start job " + job.name + " in the sandbox",
         "enable the job in the settings of `services." + process.getService() + "`");
+  }
+
+  /** Releases the timer or the entry gate of a job, whose run then polls for deliveries. */
+  void startConsumerJob(Wait start) {
+    start.process().setState(ServiceProcess.State.USED);
+    runStep(() -> waits.releaseWait(start, ReplayEnvironment.CONSUMER_JOB_TRACE_ID));
+  }
+
+  /** Such work belongs to no actor, so it would wait at its gate forever. */
+  private void requireIdleConsumerJobs() {
+    for (Wait wait : waits.listWaits(each -> each.getKind() == Wait.Kind.COMMAND)) {
+      if (wait.getTraceId() == ReplayEnvironment.CONSUMER_JOB_TRACE_ID) {
+        wait.process().kill();
+        throw wait.process()
+            .createFailure(
+                "runs a job that does more than handle each message",
+                "none: a later occurrence records the job as a whole");
+      }
+    }
   }
 
   /** Brings {@code job} to its entry gate and releases that, unless it does not get there. */
@@ -170,9 +192,16 @@ final class Stepper {
       runStep(
           () -> {
             calls.forEach(call -> call.fail(Completion.FAILED));
-            released.forEach(waits::releaseWait);
+            released.forEach(this::endWait);
           });
     }
+  }
+
+  /** The handler of a leftover broadcast would belong to no run, and would block its subscriber. */
+  private void endWait(Wait wait) {
+    boolean broadcast =
+        wait.getKind() == Wait.Kind.DELIVERY && StoreDrivers.isBroadcast(wait.getEvent());
+    waits.releaseWait(wait, broadcast ? ReplayEnvironment.DISCARDED_TRACE_ID : wait.getTraceId());
   }
 
   private void releaseWaits(Predicate<Wait> filter) {

@@ -70,6 +70,15 @@ public interface Testbed {
    */
   void releaseDelivery(Gate.Delivery gate, Event recordedEntry);
 
+  /** Waits until the services have reacted to a change that the caller made to a store. */
+  void awaitQuiescence();
+
+  /** Keeps a broadcast message from its handler. */
+  void discardDelivery(Gate.Delivery gate);
+
+  /** Returns the action that lets a scheduled job poll, unless a run of it is in progress. */
+  Optional<Runnable> findConsumerJobStart(Origin origin, String jobName);
+
   /**
    * Sends the call to the process and port of {@code recordedCalleeEntry}, whose values the callee
    * consumes. The reply goes straight to the caller, unless {@link #failCall} came first. The call

@@ -48,6 +48,13 @@ record Wait(
     return process.equals(owner) && getKind() == kind;
   }
 
+  /** Whether this is the timer or the entry gate of the job {@code name}. */
+  boolean isStartOf(String name) {
+    return isTimer()
+        ? getTimer().jobName().equals(name)
+        : getKind() == Kind.JOB_ENTRY && getEvent().operation().target().equals(name);
+  }
+
   boolean isTimer() {
     return request.message() instanceof AgentMessage.TimerStarted;
   }

@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.RunStep;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,27 +36,37 @@ final class Deliveries {
   /** A consumer that requeues until another actor moves must not loop forever when run alone. */
   private static final int MAX_UNRECORDED_COUNT = 12;
 
+  /** Bounds the starts of a job that never polls, and the polls of one that never ends. */
+  private static final int MAX_JOB_MOVE_COUNT = 96;
+
   private final RunContext context;
   private final RunLog log;
   private final List<Integer> activeActors;
-  private final List<Pending> pending = new ArrayList<>();
+  private final Broadcasts broadcasts;
+  private final List<PendingMessage> pending = new ArrayList<>();
   private final Set<Long> usedTraceIds = new HashSet<>();
   private int emptyPollCount;
   private int unrecordedCount;
+  private int jobMoveCount;
 
   /** Whether a consumer was still retrying at the limit, with its queue held up behind it. */
   private boolean queueStalled;
+
+  /** Whether a message waits for a scheduled job that cannot poll. */
+  private boolean jobStalled;
 
   Deliveries(RunContext context, RunLog log, List<Integer> activeActors) {
     this.context = context;
     this.log = log;
     this.activeActors = activeActors;
+    broadcasts = new Broadcasts(context, log, this::isActive);
   }
 
   /** Queues the recorded message that starts {@code actor}. */
   void addRecorded(int actor, Event entry) {
     usedTraceIds.add(entry.position().traceId());
-    pending.add(new Pending(actor, entry, null, false));
+    pending.add(new PendingMessage(actor, entry, null, false));
+    pending.removeIf(broadcasts::tryAddMessage);
   }
 
   /** Queues the deliveries of what {@code publish} has just published: one for each consumer. */
@@ -84,7 +96,7 @@ final class Deliveries {
           && (newConsumer || rootIndex >= 0)
           && usedTraceIds.add(entry.position().traceId())) {
         pending.add(
-            new Pending(
+            new PendingMessage(
                 rootIndex >= 0 ? rootIndex : publish.actorIndex(),
                 entry,
                 publish.event(),
@@ -93,7 +105,7 @@ final class Deliveries {
         long traceId =
             Hashing.combineHashes(Hashing.hashText(publish.stepKey()), entry.site().id());
         pending.add(
-            new Pending(
+            new PendingMessage(
                 publish.actorIndex(),
                 Events.moveEntry(entry, traceId, entry.getPath()),
                 publish.event(),
@@ -102,7 +114,9 @@ final class Deliveries {
         queueStalled |= rewindsQueue(publish.event());
       }
     }
-    pending.sort(Comparator.comparing(message -> !rewindsQueue(message.publish)));
+    broadcasts.addPublish(publish);
+    pending.removeIf(broadcasts::tryAddMessage);
+    pending.sort(Comparator.comparing(message -> !rewindsQueue(message.publish())));
   }
 
   private static boolean reachesConsumer(Event publish, Event entry) {
@@ -121,19 +135,23 @@ final class Deliveries {
 
   boolean hasStarted(Event entry) {
     return usedTraceIds.contains(entry.position().traceId())
-        && pending.stream().noneMatch(message -> message.entry.equals(entry));
+        && Stream.concat(pending.stream(), broadcasts.streamPending())
+            .noneMatch(message -> message.entry().equals(entry));
   }
 
   /** Whether a recorded message that starts an actor has found no consumer. */
   boolean hasUndeliveredRoot() {
-    return pending.stream().anyMatch(message -> message.isInjected() || queueStalled);
+    return jobStalled
+        || broadcasts.streamPending().anyMatch(PendingMessage::isInjected)
+        || pending.stream().anyMatch(message -> message.isInjected() || queueStalled);
   }
 
   /** {@code readiness} says whether a recorded entry may start. */
   List<Move> listMoves(List<Gate> gates, Function<Event, Move.Readiness> readiness)
       throws IOException {
-    List<Move> moves = new ArrayList<>();
-    for (Pending message : pending) {
+    List<Move> moves = new ArrayList<>(broadcasts.listMoves(gates, readiness));
+    jobStalled = false;
+    for (PendingMessage message : pending) {
       boolean queuedBehind =
           !message.isInjected()
               && pending.stream()
@@ -141,30 +159,30 @@ final class Deliveries {
                   .anyMatch(
                       other ->
                           !other.isInjected()
-                              && other.entry.site().equals(message.entry.site())
+                              && other.entry().site().equals(message.entry().site())
                               && other.sharesQueue(message));
-      if (queuedBehind
-          || (message.actor != RunStep.SHARED_ACTOR && !activeActors.contains(message.actor))) {
+      if (queuedBehind || !isActive(message.actor())) {
         continue;
       }
-      Move.Readiness ready =
-          Collections.max(
-              List.of(
-                  readiness.apply(message.entry),
-                  message.requeued ? Move.Readiness.FUTILE : Move.Readiness.READY));
+      Move.Readiness ready = message.getReadiness(readiness);
       List<Gate.Poll> polls =
           gates.stream()
               .filter(Gate.Poll.class::isInstance)
               .map(Gate.Poll.class::cast)
-              .filter(poll -> poll.event().origin().equals(message.entry.origin()))
+              .filter(poll -> poll.event().origin().equals(message.entry().origin()))
               .toList();
       Gate.Poll poll = findPoll(polls, message);
+      Optional<String> jobName = getDriver(message.entry()).findConsumerJob(message.entry());
       if (poll != null) {
-        moves.add(new Move(message.actor, ready, () -> deliverMessage(poll, message)));
+        moves.add(new Move(message.actor(), ready, () -> deliverMessage(poll, message)));
+      } else if (jobName.isPresent()) {
+        Optional<Move> start = findJobStart(message, jobName.get(), ready);
+        start.ifPresent(moves::add);
+        jobStalled |= start.isEmpty();
       } else if (!polls.isEmpty() && emptyPollCount < MAX_EMPTY_POLL_COUNT) {
         moves.add(
             new Move(
-                message.actor,
+                message.actor(),
                 Collections.max(List.of(ready, Move.Readiness.FUTILE)),
                 () -> {
                   emptyPollCount++;
@@ -173,22 +191,61 @@ final class Deliveries {
       }
     }
     for (Gate gate : gates) {
-      if (gate instanceof Gate.Delivery delivery) {
+      if (gate instanceof Gate.Delivery delivery && !StoreDrivers.isBroadcast(delivery.event())) {
         moves.add(createStart(delivery));
+      } else if (gate instanceof Gate.Poll poll && mayEndJob(poll)) {
+        moves.add(
+            createJobMove(
+                RunStep.SHARED_ACTOR, Move.Readiness.READY, () -> releasePoll(poll, null)));
       }
     }
     return moves;
   }
 
+  private boolean isActive(int actor) {
+    return actor == RunStep.SHARED_ACTOR || activeActors.contains(actor);
+  }
+
+  private Optional<Move> findJobStart(
+      PendingMessage message, String jobName, Move.Readiness ready) {
+    return context
+        .testbed()
+        .findConsumerJobStart(message.entry().origin(), jobName)
+        .filter(start -> jobMoveCount < MAX_JOB_MOVE_COUNT)
+        .map(start -> createJobMove(message.actor(), ready, start::run));
+  }
+
+  /** A job's poll for which nothing is queued returns, since other jobs may need its thread. */
+  private boolean mayEndJob(Gate.Poll poll) throws IOException {
+    if (poll.event().position().traceId() != ReplayEnvironment.CONSUMER_JOB_TRACE_ID
+        || jobMoveCount >= MAX_JOB_MOVE_COUNT) {
+      return false;
+    }
+    Operation operation = poll.event().operation();
+    PrivateStore store = context.stores().getStore(operation);
+    return !store.hasMessage(operation, getConsumerId(poll))
+        && pending.stream().noneMatch(message -> store.canReceive(operation, message.entry()));
+  }
+
+  private Move createJobMove(int actor, Move.Readiness ready, Move.Action action) {
+    return new Move(
+        actor,
+        ready,
+        () -> {
+          jobMoveCount++;
+          action.perform();
+        });
+  }
+
   /** Starts a message that a poll fetched beside the one for which it was released. */
   private Move createStart(Gate.Delivery gate) {
-    Pending message =
+    PendingMessage message =
         pending.stream()
-            .filter(each -> !each.isInjected() && Events.shareQueue(each.entry, gate.event()))
+            .filter(each -> !each.isInjected() && Events.shareQueue(each.entry(), gate.event()))
             .findFirst()
             .orElseGet(
                 () ->
-                    new Pending(
+                    new PendingMessage(
                         RunStep.SHARED_ACTOR,
                         Events.moveEntry(
                             gate.event(),
@@ -196,14 +253,15 @@ final class Deliveries {
                             gate.event().getPath()),
                         null,
                         false));
-    return new Move(message.actor, Move.Readiness.READY, () -> startHandler(gate, message));
+    return new Move(message.actor(), Move.Readiness.READY, () -> startHandler(gate, message));
   }
 
-  private Gate.@Nullable Poll findPoll(List<Gate.Poll> polls, Pending message) throws IOException {
+  private Gate.@Nullable Poll findPoll(List<Gate.Poll> polls, PendingMessage message)
+      throws IOException {
     for (Gate.Poll poll : polls) {
       Operation operation = poll.event().operation();
       PrivateStore store = context.stores().getStore(operation);
-      if (operation.protocol() == message.entry.operation().protocol()
+      if (operation.protocol() == message.entry().operation().protocol()
           && store.canDeliver(operation, getConsumerId(poll), message.toMessage())) {
         return poll;
       }
@@ -211,7 +269,7 @@ final class Deliveries {
     return null;
   }
 
-  private void deliverMessage(Gate.Poll poll, Pending message) throws IOException {
+  private void deliverMessage(Gate.Poll poll, PendingMessage message) throws IOException {
     pending.remove(message);
     Set<Long> earlierGateIds =
         context.testbed().listGates().stream().map(Gate::id).collect(Collectors.toSet());
@@ -222,7 +280,7 @@ final class Deliveries {
         .ifPresent(gate -> startHandler((Gate.Delivery) gate, message));
   }
 
-  private void startHandler(Gate.Delivery gate, Pending message) {
+  private void startHandler(Gate.Delivery gate, PendingMessage message) {
     pending.remove(message);
     // One entry can hold a batch of messages.
     pending.removeAll(
@@ -230,12 +288,12 @@ final class Deliveries {
             .filter(
                 other ->
                     !other.isInjected()
-                        && other.entry.site().equals(message.entry.site())
-                        && Events.shareQueue(other.entry, message.entry))
+                        && other.entry().site().equals(message.entry().site())
+                        && Events.shareQueue(other.entry(), message.entry()))
             .limit(Math.max(0, gate.event().messages().size() - 1))
             .toList());
-    log.assignTrace(message.entry.position().traceId(), message.actor);
-    context.testbed().releaseDelivery(gate, message.entry);
+    log.assignTrace(message.entry().position().traceId(), message.actor());
+    context.testbed().releaseDelivery(gate, message.entry());
   }
 
   private void releasePoll(Gate.Poll poll, @Nullable QueuedMessage message) throws IOException {
@@ -251,29 +309,5 @@ final class Deliveries {
 
   private static String getConsumerId(Gate.Poll poll) {
     return Long.toString(poll.event().origin().emitterId());
-  }
-
-  /**
-   * A message that {@code actor} will handle as {@code entry}.
-   *
-   * @param publish the command of this run that published it; null if it comes from the recording
-   * @param requeued whether its consumer published it, to retry later
-   */
-  private record Pending(int actor, Event entry, @Nullable Event publish, boolean requeued) {
-    boolean isInjected() {
-      return publish == null;
-    }
-
-    /** Another build may publish to one queue what the recorded build spread over two. */
-    boolean sharesQueue(Pending other) {
-      return Events.shareQueue(entry, other.entry)
-          || (publish != null
-              && other.publish != null
-              && Events.shareQueue(publish, other.publish));
-    }
-
-    QueuedMessage toMessage() {
-      return new QueuedMessage(entry, publish);
-    }
   }
 }

@@ -1,7 +1,9 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.replay.plan.ActorSet;
@@ -85,7 +87,24 @@ final class RecordedTimeouts {
   }
 
   boolean expiredInProduction(Gate.Timer timer) {
-    return followsAbandonedLockAttempt(timer) || hasAbandonedChild(timer);
+    return followsAbandonedLockAttempt(timer)
+        || hasAbandonedChild(timer)
+        || precedesTimedOutCall(timer);
+  }
+
+  /**
+   * Whether the timer's task went on to a call that outlasted half of it, and has now timed out.
+   */
+  private boolean precedesTimedOutCall(Gate.Timer timer) {
+    return recording
+        .findEvent(new EventId(timer.traceId(), timer.path()))
+        .filter(call -> call.operation().completion() == Completion.TIMED_OUT)
+        .filter(
+            call ->
+                call.position().endMicros() - call.position().startMicros()
+                    >= TimeUnit.MICROSECONDS.convert(timer.duration()) / 2)
+        .filter(this::hasCompleted)
+        .isPresent();
   }
 
   private boolean followsAbandonedLockAttempt(Gate.Timer timer) {

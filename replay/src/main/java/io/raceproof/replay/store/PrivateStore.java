@@ -89,6 +89,11 @@ public interface PrivateStore extends Closeable {
         && (message.publish() == null || hasMessage(poll, consumerId));
   }
 
+  /** Sends the message of a recorded broadcast to the subscribers. */
+  default void repeatBroadcast(Event delivery) throws IOException {
+    throw new UnsupportedOperationException(delivery.operation().protocol() + " has no broadcasts");
+  }
+
   /** As {@link #preparePoll}, for a poll that must return {@code message}. */
   default void prepareDelivery(Operation poll, String consumerId, QueuedMessage message)
       throws IOException {

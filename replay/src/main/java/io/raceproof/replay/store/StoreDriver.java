@@ -29,6 +29,16 @@ public interface StoreDriver {
     return MessageLink.shareOrderingKey(publish.messages(), delivery.messages());
   }
 
+  /** Returns the scheduled job that polled for {@code delivery}, unless a loop did. */
+  default Optional<String> findConsumerJob(Event delivery) {
+    return Optional.empty();
+  }
+
+  /** Whether the store sends {@code delivery} to every subscriber, without a poll. */
+  default boolean isBroadcast(Event delivery) {
+    return false;
+  }
+
   /** Whether {@code publish} returns a message to the head of its queue. */
   default boolean rewindsQueue(Event publish) {
     return false;

@@ -1,5 +1,6 @@
 package io.raceproof.replay.store;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.replay.store.kafka.KafkaDriver;
 import io.raceproof.replay.store.rabbitmq.RabbitDriver;
@@ -14,6 +15,10 @@ public final class StoreDrivers {
       List.of(new RedisDriver(), new SqlDriver(), new KafkaDriver(), new RabbitDriver());
 
   private StoreDrivers() {}
+
+  public static boolean isBroadcast(Event delivery) {
+    return findDriver(delivery.operation().protocol()).orElseThrow().isBroadcast(delivery);
+  }
 
   /** Returns the driver for {@code protocol}, or empty if that is not a store's protocol. */
   public static Optional<StoreDriver> findDriver(Protocol protocol) {

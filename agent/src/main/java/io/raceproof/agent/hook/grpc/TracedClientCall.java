@@ -57,7 +57,8 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
   public void sendMessage(Q message) {
     if (listener != null) {
       BodyCapture body = listener.exchange.getRequestBody();
-      runGuarded(LIBRARY, () -> MessageType.captureMessage(method.getRequestMarshaller(), message, body));
+      runGuarded(
+          LIBRARY, () -> MessageType.captureMessage(method.getRequestMarshaller(), message, body));
     }
     super.sendMessage(message);
   }
@@ -96,7 +97,8 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     @Override
     public void onMessage(R message) {
       try (Activation ignored = activateTask()) {
-        runGuarded(LIBRARY, 
+        runGuarded(
+            LIBRARY,
             () -> {
               schemaHeader = MessageType.getSchemaHeader(method.getResponseMarshaller());
               MessageType.captureMessage(

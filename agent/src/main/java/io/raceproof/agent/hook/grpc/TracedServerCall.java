@@ -45,7 +45,8 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   @Override
   public void sendMessage(R message) {
-    runGuarded(LIBRARY, 
+    runGuarded(
+        LIBRARY,
         () -> {
           Marshaller<R> marshaller = getMethodDescriptor().getResponseMarshaller();
           schemaHeader = MessageType.getSchemaHeader(marshaller);
@@ -56,7 +57,8 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   @Override
   public void close(Status status, Metadata trailers) {
-    runGuarded(LIBRARY, 
+    runGuarded(
+        LIBRARY,
         () -> {
           capture.add(GrpcMapping.SCHEMA_HEADER, schemaHeader);
           endExchange(status, trailers, capture);
@@ -78,7 +80,8 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       callback.run();
     } catch (RuntimeException | Error failure) {
       // The server answers UNKNOWN without calling close.
-      runGuarded(LIBRARY, 
+      runGuarded(
+          LIBRARY,
           () -> {
             HeaderCapture headers = new HeaderCapture();
             headers.add(GrpcMapping.SCHEMA_HEADER, "");
@@ -96,7 +99,9 @@ final class TracedServerCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     @Override
     public void onMessage(Q message) {
       Marshaller<Q> marshaller = getMethodDescriptor().getRequestMarshaller();
-      runGuarded(LIBRARY, () -> MessageType.captureMessage(marshaller, message, exchange.getRequestBody()));
+      runGuarded(
+          LIBRARY,
+          () -> MessageType.captureMessage(marshaller, message, exchange.getRequestBody()));
       dispatchCallback(() -> super.onMessage(message));
     }
 

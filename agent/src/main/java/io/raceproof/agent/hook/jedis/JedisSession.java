@@ -4,6 +4,7 @@ import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.HostException;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.redis.RedisValue;
@@ -14,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ final class JedisSession {
   /** Keyed by the input stream, which a reconnect replaces. */
   private static final WeakIdentityMap<InputStream, JedisSession> SESSIONS =
       new WeakIdentityMap<>();
+
+  /** Spares processes without a subscriber two lookups for each reply. */
+  private static volatile boolean anySubscribed;
 
   private final RedisSession session = new RedisSession();
   private final Socket socket;
@@ -63,12 +68,20 @@ final class JedisSession {
     return input == null ? null : SESSIONS.get(input);
   }
 
+  static @Nullable JedisSession findSubscriber(@Nullable InputStream input) {
+    JedisSession found = anySubscribed ? findSession(input) : null;
+    return found != null && found.subscribed ? found : null;
+  }
+
   void beginCommand(RedisCommand command) {
     // Queued first: replies must stay aligned even if the rest of this method fails.
     SentCommand sent = new SentCommand();
     unanswered.add(sent);
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
+    if (subscribed) {
+      anySubscribed = true;
+    }
     if (call == null) {
       return;
     }
@@ -127,6 +140,13 @@ final class JedisSession {
         sent.call.completeCall(JedisInternals.convertReply(failure == null ? reply : failure));
       }
     }
+  }
+
+  /** Returns {@code reply}, or a pong in place of a message that must not be handled. */
+  Object receivePush(Object reply) {
+    return session.receivePush(JedisInternals.convertReply(reply))
+        ? reply
+        : List.of(Bytes.ofUtf8("pong").unwrap(), new byte[0]);
   }
 
   byte @Nullable [] takePrefetchedReply() {

@@ -14,11 +14,14 @@ import reactor.util.context.Context;
 /** Makes {@code block()} join the calls that its subscription made. */
 final class BlockingAdvice {
   private static final String SUBSCRIBER = "reactor.core.publisher.BlockingSingleSubscriber";
-  private static final String OPTIONAL_SUBSCRIBER = "reactor.core.publisher.BlockingOptionalMonoSubscriber";
+  private static final String OPTIONAL_SUBSCRIBER =
+      "reactor.core.publisher.BlockingOptionalMonoSubscriber";
 
   private BlockingAdvice() {}
 
-  @After(type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER}, method = "<init>")
+  @After(
+      type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER},
+      method = "<init>")
   static void attachWork(@This Object subscriber) {
     if (Tracer.getCurrentTask() != null) {
       Joins.attach(subscriber, new AwaitedWork());
@@ -26,12 +29,19 @@ final class BlockingAdvice {
   }
 
   /** Where a version inherits this method, its calls stay unjoined. */
-  @After(type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER}, method = "currentContext()", optional = true)
+  @After(
+      type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER},
+      method = "currentContext()",
+      optional = true)
   static Context addWork(@This Object subscriber, @Return Context context) {
-    return Joins.find(subscriber) instanceof AwaitedWork work ? context.put(AwaitedWork.class, work) : context;
+    return Joins.find(subscriber) instanceof AwaitedWork work
+        ? context.put(AwaitedWork.class, work)
+        : context;
   }
 
-  @After(type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER}, method = "blockingGet(")
+  @After(
+      type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER},
+      method = "blockingGet(")
   static void joinWork(@This CountDownLatch subscriber, @Thrown @Nullable Throwable failure) {
     if (subscriber.getCount() == 0) {
       Joins.join(subscriber);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One subscription to a request, with the task in which the operators after it run on the event
  * loop. Thread-safe.
@@ -56,7 +57,8 @@ final class ReactorCall implements Joinable {
   synchronized ClientExchange obtainExchange(Iterable<Map.Entry<String, String>> headers) {
     if (exchange == null) {
       try (Activation ignored = Tracer.activateWorker(caller)) {
-        RequestHead head = RequestHead.forCall(method, Objects.requireNonNull(url), captureHeaders(headers));
+        RequestHead head =
+            RequestHead.forCall(method, Objects.requireNonNull(url), captureHeaders(headers));
         exchange = new ClientExchange(call, head);
       }
     }
@@ -68,9 +70,11 @@ final class ReactorCall implements Joinable {
   }
 
   /** Must run in the continuation, which it orders after the callee. */
-  synchronized ClientExchange.NextAction receiveResponse(int status, Iterable<Map.Entry<String, String>> headers) {
+  synchronized ClientExchange.NextAction receiveResponse(
+      int status, Iterable<Map.Entry<String, String>> headers) {
     responded = true;
-    ClientExchange.NextAction action = getExchange().receiveResponse(status, captureHeaders(headers));
+    ClientExchange.NextAction action =
+        getExchange().receiveResponse(status, captureHeaders(headers));
     Tracer.join(call);
     return action;
   }

@@ -6,17 +6,19 @@ import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.This;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
-import io.raceproof.agent.weave.Advice.Field;
 import reactor.core.CoreSubscriber;
 import reactor.netty.Connection;
 
 /** Begins a call where a Reactor Netty request is subscribed to, and taps its connection. */
 final class ReactorNettyAdvice {
-  private static final String CONNECT = "reactor.netty.http.client.HttpClientConnect$MonoHttpConnect";
-  private static final String HANDLER = "reactor.netty.http.client.HttpClientConnect$HttpClientHandler";
+  private static final String CONNECT =
+      "reactor.netty.http.client.HttpClientConnect$MonoHttpConnect";
+  private static final String HANDLER =
+      "reactor.netty.http.client.HttpClientConnect$HttpClientHandler";
 
   /** Passes a call from {@code subscribe} to the handler that it constructs. */
   private static final ThreadLocal<@Nullable ReactorCall> SUBSCRIBING = new ThreadLocal<>();
@@ -42,7 +44,8 @@ final class ReactorNettyAdvice {
   }
 
   @After(type = HANDLER, method = "<init>")
-  static void attachCall(@This Object handler, @Field("method") Object method, @Field("toURI") Object url) {
+  static void attachCall(
+      @This Object handler, @Field("method") Object method, @Field("toURI") Object url) {
     ReactorCall call = SUBSCRIBING.get();
     SUBSCRIBING.remove();
     if (call != null) {

@@ -1,12 +1,6 @@
 package io.raceproof.agent.hook.reactornetty;
 
 import io.netty.buffer.ByteBuf;
-import io.raceproof.agent.context.Activation;
-import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.agent.http.BodyCapture;
-import io.raceproof.agent.http.ClientExchange;
-import io.raceproof.protocol.clock.CausalContext;
-import java.io.EOFException;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -17,6 +11,12 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.http.BodyCapture;
+import io.raceproof.agent.http.ClientExchange;
+import io.raceproof.protocol.clock.CausalContext;
+import java.io.EOFException;
 
 /** Records one request and its response as they pass the pipeline. Confined to the event loop. */
 final class RecordingHandler extends ChannelDuplexHandler {
@@ -48,7 +48,8 @@ final class RecordingHandler extends ChannelDuplexHandler {
       }
       ReferenceCountUtil.release(message);
       // Otherwise the timeout is an operator's or a blocking call's, which the sandbox expires.
-      if (message instanceof HttpResponse && context.pipeline().get(ReadTimeoutHandler.class) != null) {
+      if (message instanceof HttpResponse
+          && context.pipeline().get(ReadTimeoutHandler.class) != null) {
         context.fireExceptionCaught(ReadTimeoutException.INSTANCE);
       }
     } finally {
@@ -119,7 +120,9 @@ final class RecordingHandler extends ChannelDuplexHandler {
         return;
       }
       responseStarted = true;
-      timedOut = call.receiveResponse(status, response.headers()) == ClientExchange.NextAction.THROW_TIMEOUT;
+      timedOut =
+          call.receiveResponse(status, response.headers())
+              == ClientExchange.NextAction.THROW_TIMEOUT;
     }
     if (responseStarted && message instanceof HttpContent chunk) {
       call.getExchange().getResponseBody().append(chunk.content().nioBuffer());

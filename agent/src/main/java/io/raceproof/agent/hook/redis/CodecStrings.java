@@ -45,7 +45,7 @@ final class CodecStrings {
     int start = 0;
     for (int index = 1; index < value.length; index++) {
       boolean endsString = value[0] == KRYO_STRING && value[1] > 0 && index == value.length - 1;
-boolean marked = value[index] < 0 && (endsString || endsLongNumber(value, index));
+      boolean marked = value[index] < 0 && (endsString || endsLongNumber(value, index));
       if (marked || (start > 0 && index == value.length - 1)) {
         byte mark = (byte) (marked ? END_MARK : 0);
         byte[] segment = Arrays.copyOfRange(value, start, index + 1);
@@ -59,7 +59,10 @@ boolean marked = value[index] < 0 && (endsString || endsLongNumber(value, index)
     return start == 0 ? redaction.apply(value) : result;
   }
 
-  /** Whether the byte at {@code index} is a marked digit that follows at least two digits, as never in UTF-8. */
+  /**
+   * Whether the byte at {@code index} is a marked digit that follows at least two digits, as never
+   * in UTF-8.
+   */
   private static boolean endsLongNumber(byte[] value, int index) {
     return isDigit(value[index] + END_MARK)
         && index >= 2

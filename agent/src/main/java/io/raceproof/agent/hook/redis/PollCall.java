@@ -10,6 +10,7 @@ import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.RedisText;
 import io.raceproof.protocol.redis.RedisValue;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class PollCall implements RedisCall {
 
   private final RedisEndpoint endpoint;
   private final RedisPoll poll;
+  private final String jobName = Objects.requireNonNullElse(Tracer.findConsumerJob(), "");
   private final AtomicReference<@Nullable RedisValue> undeliveredReply = new AtomicReference<>();
 
   PollCall(RedisEndpoint endpoint, RedisPoll poll) {
@@ -35,12 +37,15 @@ final class PollCall implements RedisCall {
 
   /**
    * In the handler of a loop that blocks for its messages, a non-blocking pop is a plain command.
+   * So is a pop from another queue in the handler of a job.
    */
   static boolean isConsumerPoll(RedisPoll poll) {
-    if (Tracer.isInsideEntry()) {
-      return false;
-    }
     PollCall latest = LATEST.get();
+    if (Tracer.isInsideEntry()) {
+      return Tracer.findConsumerJob() != null
+          && (!Tracer.isInsideIteration()
+              || (latest != null && latest.poll.keys().equals(poll.keys())));
+    }
     boolean inHandler =
         latest != null
             && latest.poll.timeoutIndex() >= 0
@@ -54,7 +59,9 @@ final class PollCall implements RedisCall {
     PollCall call = anyPollStarted ? LATEST.get() : null;
     RedisValue reply = call == null ? null : call.undeliveredReply.getAndSet(null);
     if (call != null && reply != null) {
-      call.startDelivery(new RedisDelivery(call.poll, new RedisRedaction().redactValue(reply)));
+      startDelivery(
+          call.endpoint,
+          new RedisDelivery(call.poll, new RedisRedaction().redactValue(reply), call.jobName));
     }
   }
 
@@ -84,7 +91,7 @@ final class PollCall implements RedisCall {
   @Override
   public void failCall(Completion completion) {}
 
-  private void startDelivery(RedisDelivery delivery) {
+  static void startDelivery(RedisEndpoint endpoint, RedisDelivery delivery) {
     List<RedisPoll.Message> messages = delivery.getMessages();
     if (!messages.isEmpty()) {
       String queue = KeyPattern.inferPattern(RedisText.escapeBytes(messages.get(0).key()));

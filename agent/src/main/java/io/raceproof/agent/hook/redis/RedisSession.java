@@ -1,12 +1,17 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Task;
+import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.redis.CommandTable;
 import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.redis.RedisDelivery;
 import io.raceproof.protocol.redis.RedisPoll;
 import io.raceproof.protocol.redis.RedisRequest;
+import io.raceproof.protocol.redis.RedisValue;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
@@ -100,7 +105,9 @@ public final class RedisSession {
       return null;
     }
     if (!CommandTable.isInterpreted(name)) {
-      AgentRuntime.getBackend().countUnwatched("redis", "command " + name);
+      if (!name.endsWith("SUBSCRIBE") || Tracer.isInsideEntry()) {
+        AgentRuntime.getBackend().countUnwatched("redis", "command " + name);
+      }
       if (isSubscription(command)) {
         probesSafe = false;
         return null;
@@ -116,6 +123,35 @@ public final class RedisSession {
   /** Starts the delivery of a poll for which the calling thread has waited, if any. */
   public static void startPendingDelivery() {
     PollCall.startPendingDelivery();
+  }
+
+  /**
+   * Starts the delivery of a message that was pushed to this subscriber, unless a request is
+   * waiting for it. The delivery lasts until the calling thread's iteration ends.
+   *
+   * @return false if the sandbox withholds the message from the application
+   */
+  public boolean receivePush(RedisValue push) {
+    List<Bytes> parts = push instanceof RedisValue.Array ? push.flattenLeaves() : List.of();
+    if (parts.size() < 3 || !parts.get(0).toUtf8().endsWith("message")) {
+      return true;
+    }
+    Bytes channel = parts.get(parts.size() - 2);
+    Bytes message = parts.get(parts.size() - 1);
+    RedisEndpoint source;
+    synchronized (this) {
+      source = endpoint;
+    }
+    if (source == null || Tracer.isInsideEntry()) {
+      return true;
+    }
+    RedisRedaction redaction = new RedisRedaction();
+    PollCall.startDelivery(
+        source,
+        RedisDelivery.ofPush(
+            redaction.redactBytes(null, channel), redaction.redactBytes(null, message)));
+    Task task = Tracer.getCurrentTask();
+    return task == null || task.getTraceId() != ReplayEnvironment.DISCARDED_TRACE_ID;
   }
 
   /** Whether replies stop matching commands one to one after {@code command}. */

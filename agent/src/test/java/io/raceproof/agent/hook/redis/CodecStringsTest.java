@@ -38,7 +38,11 @@ class CodecStringsTest {
   @Test
   void decodesFieldNames() throws IOException {
     assertThat(
-            Stream.of(Bytes.wrap(encodeValue("cvv")), Bytes.ofUtf8("\"cvv\""), Bytes.ofUtf8("\4>\3cvv"), Bytes.ofUtf8("cvv")))
+            Stream.of(
+                Bytes.wrap(encodeValue("cvv")),
+                Bytes.ofUtf8("\"cvv\""),
+                Bytes.ofUtf8("\4>\3cvv"),
+                Bytes.ofUtf8("cvv")))
         .map(CodecStrings::decodeName)
         .containsOnly("cvv");
   }

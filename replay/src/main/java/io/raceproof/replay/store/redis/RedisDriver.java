@@ -24,6 +24,7 @@ import io.raceproof.replay.store.StoreEnvironment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Replays Redis commands against a private Redis or Valkey server. */
@@ -87,6 +88,17 @@ public final class RedisDriver implements StoreDriver {
   @Override
   public List<Event> findAbandonedLockAttempts(List<Event> commands) {
     return new RedissonLocks(RedisEvent.decodeCommands(commands)).listAbandonedAttempts();
+  }
+
+  @Override
+  public Optional<String> findConsumerJob(Event delivery) {
+    return Optional.of(RedisDelivery.fromBytes(delivery.operation().request()).jobName())
+        .filter(name -> !name.isEmpty());
+  }
+
+  @Override
+  public boolean isBroadcast(Event delivery) {
+    return RedisDelivery.fromBytes(delivery.operation().request()).isPushed();
   }
 
   private static String describeCommand(RedisCommand command) {

@@ -258,6 +258,14 @@ final class RedisStore implements PrivateStore {
   }
 
   @Override
+  public void repeatBroadcast(Event delivery) throws IOException {
+    for (RedisPoll.Message message :
+        RedisDelivery.fromBytes(delivery.operation().request()).getMessages()) {
+      server.executeCommand(0, RedisCommand.of("PUBLISH", message.key(), message.identity()));
+    }
+  }
+
+  @Override
   public void close() throws IOException {
     try (server) {
       proxy.close();

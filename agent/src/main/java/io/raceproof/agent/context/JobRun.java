@@ -1,0 +1,44 @@
+package io.raceproof.agent.context;
+
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one run of a scheduled job is a consumer, whose messages each start a delivery.
+ * That needs a job that does nothing but poll and handle: one that takes a lock first, or gathers
+ * messages to process them together, must replay as a whole. Confined to the job's thread.
+ */
+final class JobRun {
+  private static final Set<String> NON_CONSUMER_NAMES = ConcurrentHashMap.newKeySet();
+
+  final String name;
+  private final Task task;
+  private boolean polled;
+  private boolean gathered;
+
+  JobRun(String name, Task task) {
+    this.name = name;
+    this.task = task;
+  }
+
+  /** In replay the sandbox decides, since a fresh process has not seen the earlier runs. */
+  boolean isConsumer() {
+    return AgentRuntime.getBackend().isReplay()
+        ? task.getTraceId() == ReplayEnvironment.CONSUMER_JOB_TRACE_ID
+        : RootTrace.isIdle(task) && !NON_CONSUMER_NAMES.contains(name);
+  }
+
+  /** {@code previousDelivery} is the task of the message that the run's previous poll returned. */
+  void beginPoll(@Nullable Task previousDelivery) {
+    polled = true;
+    gathered |= previousDelivery != null && RootTrace.isIdle(previousDelivery);
+  }
+
+  void end() {
+    if (gathered || (polled && !RootTrace.isIdle(task))) {
+      NON_CONSUMER_NAMES.add(name);
+    }
+  }
+}

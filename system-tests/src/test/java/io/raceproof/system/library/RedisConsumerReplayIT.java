@@ -1,0 +1,15 @@
+package io.raceproof.system.library;
+
+import com.example.broker.RedisScenarios;
+import java.util.List;
+
+class RedisConsumerReplayIT extends ScenarioContract {
+  RedisConsumerReplayIT() {
+    super(RedisScenarios.BUGS, RedisScenarios.TWINS);
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of("-cp", CLASS_PATH, RedisScenarios.class.getName(), redisPort, servicePort);
+  }
+}
