@@ -214,13 +214,12 @@ public final class EmitterSession {
   }
 
   /**
-   * Grows under overload, which resent batches would add to, and after consecutive timeouts, so
-   * that a uniformly slow cluster still makes progress.
+   * Grows under overload, which resent batches would add to, and once every collector has timed out
+   * in turn, so that a uniformly slow cluster still makes progress.
    */
   private long getAckTimeoutMicros() {
     int factor = clock.readLocalMicros() < overloadedUntilMicros ? OVERLOAD_TIMEOUT_FACTOR : 1;
-    return FAILOVER_MICROS
-        * Math.min(4, factor + timeoutCount / Math.min(TIMEOUTS_PER_INCREASE, addresses.size()));
+    return FAILOVER_MICROS * Math.min(4, factor + timeoutCount / addresses.size());
   }
 
   private void sendProbe() {

@@ -14,6 +14,7 @@ import io.raceproof.collector.peer.ClusterClock;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.PeerNetwork;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.peer.RelayRouter;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
@@ -44,6 +45,7 @@ public final class CollectorNode {
 
   private final CollectorSettings settings;
   private final ClusterClock scheduler;
+  private final RelayRouter router;
   private final Peers peers;
   private final BatchLog log;
   private final Shuffler shuffler;
@@ -71,17 +73,8 @@ public final class CollectorNode {
     scheduler = new ClusterClock(system.scheduler());
     Platform platform = system.withScheduler(scheduler);
     startedMicros = scheduler.getMonotonicMicros();
-    peers =
-        new Peers(
-            self,
-            (receiver, message) -> {
-              if (receiver.incarnation() == self.incarnation()) {
-                scheduler.scheduleTask(0, () -> handleMessage(self, message));
-              } else {
-                network.sendMessage(receiver, message);
-              }
-            },
-            scheduler);
+    router = new RelayRouter(self, network, scheduler, this::dispatchMessage);
+    peers = new Peers(self, router, scheduler);
     log = new BatchLog(platform, settings.maxLogBytes());
     shuffler = new Shuffler(platform, settings, log, peers);
     replicator = new Replicator(platform, settings, log, peers, shuffler);
@@ -117,6 +110,10 @@ public final class CollectorNode {
   }
 
   public void handleMessage(Member sender, PeerMessage message) {
+    router.receiveMessage(sender, message);
+  }
+
+  private void dispatchMessage(Member sender, PeerMessage message) {
     if (message instanceof PeerMessage.CopyRequest request) {
       replicator.handleRequest(sender, request);
     } else if (message instanceof PeerMessage.CopyReply reply) {
@@ -162,6 +159,7 @@ public final class CollectorNode {
     if (map.epoch() <= peers.getEpoch()) {
       return;
     }
+    router.setMap(map);
     peers.setMap(map);
     formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
     owner.startEpoch();

@@ -35,7 +35,8 @@ public final class PeerCodec {
           PeerMessage.CoverageReply.class,
           PeerMessage.LookupRequest.class,
           PeerMessage.LookupReply.class,
-          PeerMessage.EmitterDisconnected.class);
+          PeerMessage.EmitterDisconnected.class,
+          PeerMessage.Relayed.class);
 
   private PeerCodec() {}
 
@@ -61,6 +62,11 @@ public final class PeerCodec {
             writer.writeList(receipt.patternIds(), writer::writeLong);
           });
       rest = request.chunks();
+    } else if (message instanceof PeerMessage.Relayed relayed) {
+      writer.writeLong(relayed.sourceIncarnation());
+      writer.writeLong(relayed.targetIncarnation());
+      writer.writeBoolean(relayed.targetSilent());
+      return writeMessage(writer, relayed.message());
     } else if (message instanceof PeerMessage.LookupReply reply) {
       writeLookupReply(writer, reply);
       return Bytes.EMPTY;
@@ -79,11 +85,25 @@ public final class PeerCodec {
   }
 
   public static PeerMessage readMessage(ByteReader reader) {
+    return readMessage(reader, /* nested= */ false);
+  }
+
+  private static PeerMessage readMessage(ByteReader reader, boolean nested) {
     int code = reader.readByte();
     if (code < FIRST_TYPE_CODE || code >= FIRST_TYPE_CODE + TYPES.size()) {
       throw new FormatException("unknown peer message type " + code);
     }
     Class<? extends PeerMessage> type = TYPES.get(code - FIRST_TYPE_CODE);
+    if (type == PeerMessage.Relayed.class) {
+      if (nested) {
+        throw new FormatException("a relayed message contains another relayed message");
+      }
+      return new PeerMessage.Relayed(
+          reader.readLong(),
+          reader.readLong(),
+          reader.readBoolean(),
+          readMessage(reader, /* nested= */ true));
+    }
     if (type == PeerMessage.CopyRequest.class) {
       return new PeerMessage.CopyRequest(
           reader.readVarLong(), reader.readLong(), reader.readBytes());

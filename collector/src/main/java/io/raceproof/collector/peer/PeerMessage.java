@@ -30,6 +30,14 @@ public sealed interface PeerMessage {
    */
   record EmitterDisconnected(long emitterId) implements PeerMessage {}
 
+  /**
+   * A message that a third collector forwards. If {@code targetSilent}, the source receives nothing
+   * directly from the target, which should relay its messages too.
+   */
+  record Relayed(
+      long sourceIncarnation, long targetIncarnation, boolean targetSilent, PeerMessage message)
+      implements PeerMessage {}
+
   /** Passes on a map, so that collectors converge on one epoch without the controller. */
   record MapUpdate(ClusterMap map) implements PeerMessage {}
 

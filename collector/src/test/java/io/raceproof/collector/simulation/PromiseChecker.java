@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -42,6 +44,7 @@ final class PromiseChecker {
 
   private final Map<Long, List<History.SentBatch>> batchesByEmitter;
   private final Map<Long, List<Event>> eventsByEmitter;
+  private final SortedMap<Long, List<Event>> eventsByWindow;
 
   PromiseChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -60,6 +63,13 @@ final class PromiseChecker {
     eventsByEmitter =
         history.emittedEvents.stream()
             .collect(Collectors.groupingBy(event -> event.origin().emitterId()));
+    eventsByWindow =
+        history.emittedEvents.stream()
+            .collect(
+                Collectors.groupingBy(
+                    event -> Windows.getStart(event.position().startMicros()),
+                    TreeMap::new,
+                    Collectors.toList()));
     eventsByTrace =
         history.emittedEvents.stream()
             .collect(Collectors.groupingBy(event -> event.position().traceId()));
@@ -170,22 +180,22 @@ final class PromiseChecker {
                 + " differs from the emitted trace");
       }
     }
-    for (Event event : history.emittedEvents) {
+    for (Event event :
+        eventsByWindow
+            .subMap(Windows.getStart(witness.startMicros()), witness.endMicros() + 1)
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList()) {
       long windowEndMicros = Windows.getEnd(event.position().startMicros());
-      boolean inWindows =
-          windowEndMicros >= witness.startMicros()
-              && windowEndMicros <= Windows.getEnd(witness.endMicros());
       long deadlineMicros = windowEndMicros + DEADLINE_MICROS + CLOCK_ERROR_MICROS;
-      if (inWindows
-          && !event.accesses().isEmpty()
+      if (!event.accesses().isEmpty()
           && KeyPattern.hashPattern(event.accesses().get(0).resource().key())
               == witness.signature().patternId()
-          && !isInFlightOnAnotherKey(event, witness, deadlineMicros)
           && cluster.controller.getRegisteredMicros(event.origin().emitterId())
               < windowEndMicros - CLOCK_ERROR_MICROS
-          && findBatch(event)
-              .filter(sent -> sent.firstDeliveredMicros <= deadlineMicros)
-              .isEmpty()) {
+          && findBatch(event).filter(sent -> sent.firstDeliveredMicros <= deadlineMicros).isEmpty()
+          && !isInFlightOnAnotherKey(event, witness, deadlineMicros)) {
         reportViolation(
             COMPLETENESS,
             "the candidate at "

@@ -195,6 +195,20 @@ class ScenarioTest {
     assertThat(candidates).isNotEmpty().allMatch(ScenarioTest::isComplete);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void analyzesWhileTheLinkBetweenTwoCollectorsIsDown(boolean bothDirections) {
+    String firstHost = cluster.collectors.get(0).host;
+    String secondHost = cluster.collectors.get(1).host;
+    cluster.network.setBlocked(firstHost, secondHost, true);
+    cluster.network.setBlocked(secondHost, firstHost, bothDirections);
+
+    simulation.workload.startRace();
+    queue.runFor(8 * SECOND);
+
+    assertThat(candidates).isNotEmpty().allMatch(ScenarioTest::isComplete);
+  }
+
   @Test
   void rollingDeployLeavesEveryWindowComplete() {
     assertThat(measureCompleteShare(FaultInjector.Fault.EMITTER_RESTART, 3 * SECOND))
