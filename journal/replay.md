@@ -82,3 +82,14 @@ Fourteen ordering flows on 11 transports gave 36 of 55 bugs and no false report 
 handler starts on an executor, on a thread or by an asynchronous call: branches had no issue order. Giving every unawaited branch one was
 rejected, because a timer that expires an unpaid order would be reported for running before the order is stored. The order now applies
 only where production reversed it.
+
+## Calls and fixes
+
+Five flows over 15 ways of calling a second service gave only 11 of 30 bugs. Eleven misses had one cause: the callee had a single
+thread. A preemption came right before the stale write, inside the callee, where it blocked the other request, so every schedule ran
+serially and the plainest lost update was refuted. Every earlier test service had a thread pool. Preempting at every call would multiply
+the schedules of all candidates; the earlier points are now tried only after a run in which an actor was blocked outside any gate.
+
+Five bundles were rerun against ten kinds of fix. Atomic commands, scripts, `WATCH`, monitors and idempotency keys passed, but a Redis
+lock was `inconclusive`, because the recording says nothing of its key. In a rerun such a key now starts out absent, provided that the
+run writes it or the contested key. Otherwise a new required setting would make every request fail, and pass as a fix.

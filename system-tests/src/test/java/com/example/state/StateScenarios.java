@@ -14,12 +14,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
 
 /**
  * Flows that depend on their process's memory. Arguments: the ports of Redis and of the service.
  */
 public final class StateScenarios {
-  public static final List<String> BUGS = List.of("cached", "forked", "limited", "latched");
+  public static final List<String> BUGS =
+      List.of("cached", "forked", "limited", "latched", "guarded");
   public static final List<String> TWINS = List.of("numbered");
 
   private static final long WORK_MILLIS = 120;
@@ -64,6 +66,17 @@ public final class StateScenarios {
         latches.remove(key);
         addAmount(key, 25);
       }
+      case "guarded" -> {
+        String balance;
+        synchronized (this) {
+          balance = runCommand(redis -> redis.get(key));
+        }
+        Thread.sleep(WORK_MILLIS);
+        synchronized (this) {
+          runCommand(redis -> redis.get("amount"));
+          runCommand(redis -> redis.set(key, balance + "+25"));
+        }
+      }
       case "numbered" -> {
         long number = requestCount.incrementAndGet();
         if (runCommand(redis -> redis.get(key)) == null) {
@@ -83,7 +96,24 @@ public final class StateScenarios {
     return Long.parseLong(cachedAmount);
   }
 
+  /** The environment variable {@code FIXED} selects a build that takes a lock. */
   private String addAmount(String key, long amount) throws InterruptedException {
+    if (System.getenv("FIXED") == null) {
+      return writeBack(key, amount);
+    }
+    while (runCommand(
+            redis -> redis.set("lock:" + key, "held", SetParams.setParams().nx().px(5000)))
+        == null) {
+      Thread.sleep(10);
+    }
+    try {
+      return writeBack(key, amount);
+    } finally {
+      runCommand(redis -> redis.get("lock:" + key) == null ? 0 : redis.del("lock:" + key));
+    }
+  }
+
+  private String writeBack(String key, long amount) throws InterruptedException {
     long balance =
         Long.parseLong(Objects.requireNonNullElse(runCommand(redis -> redis.get(key)), "0"));
     Thread.sleep(WORK_MILLIS);

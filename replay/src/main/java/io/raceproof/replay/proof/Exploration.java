@@ -101,7 +101,9 @@ final class Exploration {
     }
     references.checkRepeatable(List.of(0));
     checkConflictReached();
-    List<Schedule> schedules = listSchedules();
+    List<List<RunStep>> operations = listSoloOperations();
+    ScheduleSearch search = new ScheduleSearch(operations);
+    List<Schedule> schedules = listSchedules(operations, search);
     for (List<Integer> order :
         schedules.isEmpty()
             ? List.<List<Integer>>of()
@@ -118,9 +120,17 @@ final class Exploration {
     if (firstDoubt != null) {
       return firstDoubt;
     }
-    for (Schedule schedule : schedules) {
+    int plannedCount = schedules.size();
+    for (int index = 0; index < schedules.size(); index++) {
+      Schedule schedule = schedules.get(index);
       try {
-        Optional<Proof> proof = trySchedule(schedule);
+        RunResult suspect = runner.execute(schedule);
+        if (suspect.blocked() && index < plannedCount) {
+          search.listEarlierPreemptions(schedule).stream()
+              .filter(earlier -> !schedules.contains(earlier))
+              .forEach(schedules::add);
+        }
+        Optional<Proof> proof = proveHarm(schedule, suspect);
         if (proof.isPresent()) {
           return new Verdict.Confirmed(proof.get());
         }
@@ -137,22 +147,24 @@ final class Exploration {
                 : "None of " + schedules.size() + " schedules did harm");
   }
 
-  private List<Schedule> listSchedules() {
-    List<List<RunStep>> operations =
-        plan.listActors().stream()
-            .map(
-                actor ->
-                    references.getResult(List.of(actor)).operations().stream()
-                        .filter(step -> step.actorIndex() == actor)
-                        .toList())
-            .toList();
+  private List<List<RunStep>> listSoloOperations() {
+    return plan.listActors().stream()
+        .map(
+            actor ->
+                references.getResult(List.of(actor)).operations().stream()
+                    .filter(step -> step.actorIndex() == actor)
+                    .toList())
+        .toList();
+  }
+
+  private List<Schedule> listSchedules(List<List<RunStep>> operations, ScheduleSearch search) {
     List<Schedule> schedules = new ArrayList<>();
     if (!plan.issueOrder().isEmpty() || hasMonotonicInvariant(operations)) {
       Stream.of(List.of(1, 0), List.of(0, 1))
           .filter(order -> order.size() == plan.actors().size())
           .forEach(order -> schedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order)));
     }
-    schedules.addAll(new ScheduleSearch(operations).listSchedules(context.counterparts()));
+    schedules.addAll(search.listSchedules(context.counterparts()));
     return schedules;
   }
 
@@ -161,8 +173,7 @@ final class Exploration {
         operations.stream().flatMap(List::stream).map(RunStep::event).toList());
   }
 
-  private Optional<Proof> trySchedule(Schedule schedule) throws IOException {
-    RunResult suspect = runner.execute(schedule);
+  private Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
     if (options.reuse == ProcessReuse.SCREENING) {
       runner
           .executeProbe(schedule.withPerturbation())

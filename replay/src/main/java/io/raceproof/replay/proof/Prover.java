@@ -109,7 +109,7 @@ public final class Prover {
               "services: {" + origin.service() + ": {command: [java, -jar, FILE]}}");
         }
       }
-      RunContext context = RunContext.start(testbed, stores, plan);
+      RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
       for (Origin origin :
           options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
         if (!origin.buildDigest().isEmpty()

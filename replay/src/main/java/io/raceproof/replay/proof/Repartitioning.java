@@ -64,7 +64,7 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
   /** Publishers that cannot run are taken to be unchanged. */
   private boolean sharesQueueNow(ReplayPlan publishers, List<Event> recordedPublishes) {
     try {
-      RunContext context = RunContext.start(testbed, stores, publishers);
+      RunContext context = RunContext.start(testbed, stores, publishers, false);
       List<Event> publishes =
           new Runner(context, ProcessReuse.WARM)
               .execute(Schedule.ofReference(publishers.listActors())).operations().stream()

@@ -7,20 +7,25 @@ import io.raceproof.replay.store.Seed;
 import io.raceproof.replay.store.StoreSet;
 import java.io.IOException;
 
-/** What all runs of one plan share. */
+/**
+ * What all runs of one plan share.
+ *
+ * @param recordedBuild false if the services may have changed since the recording
+ */
 public record RunContext(
     Testbed testbed,
     StoreSet stores,
     ReplayPlan plan,
     Seed seed,
     OutsideOrder outsideOrder,
-    Counterparts counterparts) {
+    Counterparts counterparts,
+    boolean recordedBuild) {
   /** Starts the plan's stores and processes. */
-  public static RunContext start(Testbed testbed, StoreSet stores, ReplayPlan plan)
-      throws IOException {
+  public static RunContext start(
+      Testbed testbed, StoreSet stores, ReplayPlan plan, boolean recordedBuild) throws IOException {
     Seed seed = stores.deriveSeed(plan.recording().listTraces(), plan.liveSet()::contains);
     testbed.startProcesses(plan.liveSet().getOrigins());
     return new RunContext(
-        testbed, stores, plan, seed, new OutsideOrder(plan), new Counterparts(plan));
+        testbed, stores, plan, seed, new OutsideOrder(plan), new Counterparts(plan), recordedBuild);
   }
 }

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param operations the run's commands and calls, in order of release
  * @param statesAfterSteps empty unless requested
  * @param doubt why a harm in this run would prove nothing; null if it would
+ * @param blocked whether an actor waited for another outside any gate, as for a monitor or a
+ *     server's only thread
  */
 public record RunResult(
     Run run,
     List<RunStep> operations,
     List<StoreState> statesAfterSteps,
-    Verdict.@Nullable Inconclusive doubt) {}
+    Verdict.@Nullable Inconclusive doubt,
+    boolean blocked) {}

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 public final class ScheduleSearch {
   private static final int MAX_SCHEDULE_COUNT = 40;
   private static final int MAX_PREEMPTION_POINT_COUNT = 24;
+  private static final int MAX_EARLIER_POINT_COUNT = 3;
+  private static final Set<AccessType> ADDITIONS = Set.of(AccessType.APPEND, AccessType.INCREMENT);
 
   private final List<List<RunStep>> operationsByActor;
   private final List<Conflict> conflicts = new ArrayList<>();
@@ -108,18 +110,11 @@ public final class ScheduleSearch {
     Set<Schedule> selected = new LinkedHashSet<>();
     for (List<Conflict> relevant :
         List.of(
-            conflicts.stream()
-                .filter(
-                    conflict ->
-                        !onlyPerforms(conflict, Set.of(AccessType.APPEND, AccessType.INCREMENT)))
-                .toList(),
+            conflicts.stream().filter(conflict -> !onlyPerforms(conflict, ADDITIONS)).toList(),
             conflicts.stream()
                 .filter(conflict -> !onlyPerforms(conflict, Set.of(AccessType.APPEND)))
                 .toList())) {
-      if (relevant.stream()
-          .allMatch(
-              conflict ->
-                  onlyPerforms(conflict, Set.of(AccessType.APPEND, AccessType.INCREMENT)))) {
+      if (relevant.stream().allMatch(conflict -> onlyPerforms(conflict, ADDITIONS))) {
         continue;
       }
       Set<List<Boolean>> seen =
@@ -132,6 +127,46 @@ public final class ScheduleSearch {
           .forEach(selected::add);
     }
     return List.copyOf(selected);
+  }
+
+  /**
+   * Lists schedules that order the conflicts as {@code schedule} does, but preempt an actor before
+   * the calls that lead to its conflicting command. There it holds no monitor or thread of their
+   * callees.
+   */
+  public List<Schedule> listEarlierPreemptions(Schedule schedule) {
+    return IntStream.range(0, MAX_EARLIER_POINT_COUNT)
+        .mapToObj(
+            level ->
+                new Schedule(
+                    schedule.mode(),
+                    schedule.segments().stream()
+                        .map(segment -> shortenSegment(segment, level))
+                        .toList(),
+                    schedule.actorOrder()))
+        .filter(earlier -> !earlier.equals(schedule))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Ends {@code segment} before its last call but {@code level}, or else right after its last
+   * conflict.
+   */
+  private Schedule.Segment shortenSegment(Schedule.Segment segment, int level) {
+    int operationCount = segment.operationCount();
+    for (int callCount = 0; callCount <= level && operationCount > 0; operationCount--) {
+      Point last = new Point(segment.actor(), operationCount - 1);
+      if (conflicts.stream()
+          .anyMatch(
+              conflict ->
+                  (conflict.first.equals(last) || conflict.second.equals(last))
+                      && !onlyPerforms(conflict, ADDITIONS))) {
+        break;
+      }
+      callCount += getEvent(last).kind() == EventKind.CALL ? 1 : 0;
+    }
+    return new Schedule.Segment(segment.actor(), operationCount);
   }
 
   private void addPrefixes(

@@ -1,7 +1,9 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.run.StoreState;
@@ -11,8 +13,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
@@ -32,11 +36,22 @@ public final class Scheduler {
       RunLog log = new RunLog(context.plan().actors(), context.counterparts());
       MoveFinder finder = new MoveFinder(context, schedule, log);
       List<StoreState> states = new ArrayList<>();
+      Set<Integer> idleActors = new HashSet<>();
+      boolean blocked = false;
       for (int moveCount = 0; ; moveCount++) {
-        Optional<Move> move = selectMove(finder.listMoves(), schedule, log);
+        List<Move> moves = finder.listMoves();
+        Optional<Move> move = selectMove(moves, schedule, log);
         if (move.isEmpty()) {
           break;
         }
+        blocked |= idleActors.contains(move.get().actor());
+        schedule.actorOrder().stream()
+            .filter(
+                actor ->
+                    moves.stream()
+                        .noneMatch(
+                            each -> each.actor() == actor || each.actor() == RunStep.SHARED_ACTOR))
+            .forEach(idleActors::add);
         if (moveCount == MAX_MOVE_COUNT) {
           throw new SandboxException(
               "A run did not end within " + MAX_MOVE_COUNT + " steps",
@@ -59,6 +74,10 @@ public final class Scheduler {
       Verdict.Inconclusive doubt =
           context.seed().findUnknownReads(steps.stream().map(RunStep::event).toList()).stream()
               .filter(read -> !read.incidental())
+              .filter(
+                  read ->
+                      context.recordedBuild()
+                          || !isNewKey(context.plan(), read.resource().withoutField(), steps))
               .findFirst()
               .map(read -> createDoubt(read, steps))
               .orElse(finder.getDoubt());
@@ -66,10 +85,28 @@ public final class Scheduler {
           new Run(schedule.actorOrder(), steps, context.stores().snapshotState()),
           log.listOperations(),
           states,
-          doubt);
+          doubt,
+          blocked);
     } finally {
       context.testbed().endRun();
     }
+  }
+
+  /**
+   * Whether {@code key} is one that a fix introduced, such as a lock, and the run gets on without a
+   * value in it.
+   */
+  private static boolean isNewKey(ReplayPlan plan, Resource key, List<RunStep> steps) {
+    return plan.recording()
+            .streamEvents()
+            .flatMap(event -> event.accesses().stream())
+            .noneMatch(access -> access.resource().overlaps(key))
+        && steps.stream()
+            .flatMap(step -> step.event().accesses().stream())
+            .filter(access -> access.type().isWrite())
+            .anyMatch(
+                write ->
+                    write.resource().overlaps(key) || plan.isContested(write.resource().key()));
   }
 
   private static Verdict.Inconclusive createDoubt(UnknownRead read, List<RunStep> steps) {

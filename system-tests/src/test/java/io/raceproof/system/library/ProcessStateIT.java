@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 class ProcessStateIT extends ScenarioContract {
   ProcessStateIT() {
@@ -40,5 +41,7 @@ class ProcessStateIT extends ScenarioContract {
     assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
     assertThat(getExitStatus("replay", bundle, "--config=" + directory.resolve("cluster.json")))
         .isEqualTo(1);
+    Path fixed = writeConfiguration("fixed", Map.of("env", Map.of("FIXED", "1")));
+    assertThat(getExitStatus("replay", bundle, "--config=" + fixed)).isZero();
   }
 }
