@@ -1,5 +1,6 @@
 package io.raceproof.replay.sandbox;
 
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
@@ -20,7 +21,7 @@ final class ServiceProcess {
 
   private final String service;
   private final ServiceEntry entry;
-  private final String bindAddress;
+  private final ReplayEnvironment environment;
   private final Process process;
   private final SecretMask mask;
   private final OutputTail output;
@@ -40,16 +41,19 @@ final class ServiceProcess {
     USED
   }
 
-  ServiceProcess(String service, ServiceEntry entry, String bindAddress, Process process) {
+  ServiceProcess(String service, ServiceEntry entry, ReplayEnvironment environment, Process process) {
     this.service = service;
     this.entry = entry;
-    this.bindAddress = bindAddress;
+    this.environment = environment;
     this.process = process;
     mask = new SecretMask(entry);
     output = OutputTail.startReading(service, process.getInputStream(), mask);
   }
 
-  String getService() {
+  /** Keys grow in order of launch. */
+ long getKey() { return environment.processKey(); }
+
+ String getService() {
     return service;
   }
 
@@ -126,7 +130,7 @@ final class ServiceProcess {
     return findListener(recordedPort)
         .or(() -> findListener(Objects.requireNonNullElse(entry.port(), recordedPort)))
         .or(() -> listeners.stream().findFirst())
-        .map(listener -> new InetSocketAddress(bindAddress, listener.actualPort()));
+        .map(listener -> new InetSocketAddress(environment.bindAddress(), listener.actualPort()));
   }
 
   /** Describes {@code problem}, a predicate such as {@code "exited"}, with the last output. */
