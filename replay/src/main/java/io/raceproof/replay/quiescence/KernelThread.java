@@ -1,5 +1,6 @@
 package io.raceproof.replay.quiescence;
 
+import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,7 +20,9 @@ final class KernelThread implements Closeable {
   private final boolean inJvm;
   private final ByteBuffer buffer;
   private final FileChannel waitChannelFile;
-  private final FileChannel counterFile;
+  
+/** Null if a process clock covers this thread. */
+ private final @Nullable FileChannel counterFile;
 
   /**
    * The kernel functions of this thread's interruptible sleeps, which are cheaper to read than its
@@ -32,12 +35,12 @@ final class KernelThread implements Closeable {
   private String counters = "";
 
   /** Opens {@code directory}, a {@code /proc/PID/task/TID}. Threads may share {@code buffer}. */
-  KernelThread(Path directory, boolean inJvm, ByteBuffer buffer) throws IOException {
+  KernelThread(Path directory, boolean inJvm, boolean hasProcessClock, ByteBuffer buffer) throws IOException {
     this.directory = directory;
     this.inJvm = inJvm;
     this.buffer = buffer;
     // Each preferred file depends on a kernel build option.
-    counterFile = openFirst("schedstat", directory.resolve("status"));
+    counterFile = hasProcessClock ? null : openFirst("schedstat", directory.resolve("status"));
     waitChannelFile = openFirst("wchan", Path.of("/dev/null"));
   }
 
@@ -75,7 +78,7 @@ final class KernelThread implements Closeable {
 
   /** Reads the run-time and context-switch counters, and returns whether they changed. */
   boolean refreshCounters() {
-    String previous = counters;
+    if (counterFile == null) { return false; } String previous = counters;
     counters = readFile(counterFile);
     return !counters.equals(previous);
   }
@@ -90,8 +93,7 @@ final class KernelThread implements Closeable {
 
   @Override
   public void close() throws IOException {
-    counterFile.close();
-    waitChannelFile.close();
+    try (counterFile) { waitChannelFile.close(); }
   }
 
   /** Returns the content of a procfs file, or an empty string if its thread has exited. */

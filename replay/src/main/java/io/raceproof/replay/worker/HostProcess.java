@@ -142,7 +142,7 @@ final class HostProcess implements AutoCloseable {
         "-XX:TieredStopAtLevel=1",
         "-XX:CICompilerCount=1",
         "-XX:-UsePerfData",
-        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED",
         // Standard output carries the replies.
         "-XX:+DisplayVMOutputToStderr",
         "-Xlog:disable",
