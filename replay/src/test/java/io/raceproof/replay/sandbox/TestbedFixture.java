@@ -1,5 +1,6 @@
 package io.raceproof.replay.sandbox;
 
+import com.example.sandboxed.StockService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.sandboxed.SampleService;
@@ -41,15 +42,14 @@ final class TestbedFixture {
   private static final String AGENT_JAR =
       ROOT.resolve("agent/target/raceproof-agent.jar").toString();
 
-  private final LocalTestbed testbed;
+  private final StoreSet stores; private final LocalTestbed testbed;
 
   private TestbedFixture() throws IOException {
     Path directory = Files.createTempDirectory("testbed");
     Map<String, ServiceEntry> catalog = createCatalog(directory.toString());
-    testbed =
-        new LocalTestbed(
+    stores = new StoreSet(new StoreEnvironment(directory, catalog)); testbed = new LocalTestbed(
             new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30),
-            new StoreSet(new StoreEnvironment(directory, catalog)));
+            stores); stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
   static TestbedFixture startRun(Origin... origins) throws IOException {
@@ -59,7 +59,9 @@ final class TestbedFixture {
     return fixture;
   }
 
-  LocalTestbed getTestbed() {
+  StoreSet getStores() { return stores; }
+
+ LocalTestbed getTestbed() {
     return testbed;
   }
 
@@ -153,8 +155,7 @@ final class TestbedFixture {
     Duration timeout = Duration.ofMinutes(2);
     return Map.of(
         "sample", new ServiceEntry(command, Map.of(), directory, port, null, timeout, Map.of()),
-        "wrapped",
-            new ServiceEntry(
+        "stock", new ServiceEntry(List.of(java, "-cp", command.get(2), StockService.class.getName()), Map.of(), directory, port, null, timeout, Map.of()), "wrapped", new ServiceEntry(
                 wrapper,
                 Map.of("STARTUP_URL", "http://sample.invalid/echo"),
                 directory,
