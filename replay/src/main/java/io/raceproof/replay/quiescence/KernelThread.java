@@ -1,6 +1,5 @@
 package io.raceproof.replay.quiescence;
 
-import org.jspecify.annotations.Nullable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,9 +19,7 @@ final class KernelThread implements Closeable {
   private final boolean inJvm;
   private final ByteBuffer buffer;
   private final FileChannel waitChannelFile;
-  
-/** Null if a process clock covers this thread. */
- private final @Nullable FileChannel counterFile;
+  private final FileChannel counterFile;
 
   /**
    * The kernel functions of this thread's interruptible sleeps, which are cheaper to read than its
@@ -35,12 +32,12 @@ final class KernelThread implements Closeable {
   private String counters = "";
 
   /** Opens {@code directory}, a {@code /proc/PID/task/TID}. Threads may share {@code buffer}. */
-  KernelThread(Path directory, boolean inJvm, boolean hasProcessClock, ByteBuffer buffer) throws IOException {
+  KernelThread(Path directory, boolean inJvm, ByteBuffer buffer) throws IOException {
     this.directory = directory;
     this.inJvm = inJvm;
     this.buffer = buffer;
     // Each preferred file depends on a kernel build option.
-    counterFile = hasProcessClock ? null : openFirst("schedstat", directory.resolve("status"));
+    counterFile = openFirst("schedstat", directory.resolve("status"));
     waitChannelFile = openFirst("wchan", Path.of("/dev/null"));
   }
 
@@ -78,7 +75,7 @@ final class KernelThread implements Closeable {
 
   /** Reads the run-time and context-switch counters, and returns whether they changed. */
   boolean refreshCounters() {
-    if (counterFile == null) { return false; } String previous = counters;
+    String previous = counters;
     counters = readFile(counterFile);
     return !counters.equals(previous);
   }
@@ -93,7 +90,8 @@ final class KernelThread implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (counterFile) { waitChannelFile.close(); }
+    counterFile.close();
+    waitChannelFile.close();
   }
 
   /** Returns the content of a procfs file, or an empty string if its thread has exited. */

@@ -1,6 +1,5 @@
 package io.raceproof.replay.quiescence;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -13,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Detects an instant at which no thread of this process or its descendants can run.
  *
- * <p>A scan reads every thread's wait state, then the scheduler's counters: the CPU clock of each other process, and the counters of each thread of this one. If all were
+ * <p>A scan reads every thread's wait state, then every thread's scheduler counters. If all were
  * waiting and no counter changed since a reading before the scan, no thread ran during the scan, so
  * all were waiting at once. Loopback sockets, pipes and futexes wake their receiver before the
  * sender's system call returns, so no message is in transit either. This needs no knowledge of the
@@ -82,7 +81,8 @@ public final class QuiescenceDetector {
 
   private boolean scanThreads() {
     activeThreads.replaceAll((thread, index) -> thread.refreshCounters() ? detectionIndex : index);
-    long[] clocks = table.readProcessClocks(); boolean quiescent; try {
+    boolean quiescent;
+    try {
       quiescent = !table.discoverThreads();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -99,6 +99,6 @@ public final class QuiescenceDetector {
         quiescent = false;
       }
     }
-    return quiescent && Arrays.equals(clocks, table.readProcessClocks());
+    return quiescent;
   }
 }

@@ -1,7 +1,5 @@
 package io.raceproof.replay.quiescence;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,8 +36,6 @@ final class ThreadTable {
   /** For each process id, the id of its ancestor that is a child of this process. */
   private final Map<String, Long> rootIds = new HashMap<>();
 
-  private final List<Integer> clockedProcessIds = new ArrayList<>();
-
   private Set<Long> excludedRootIds = Set.of();
   private String listedNewestId = "";
   private String confirmedNewestId = "";
@@ -50,11 +46,6 @@ final class ThreadTable {
 
   Collection<KernelThread> getThreads() {
     return threads.values();
-  }
-
-  /** Returns the CPU time of each process for whose threads {@link #hasProcessClock} holds. */
-  long[] readProcessClocks() {
-    return clockedProcessIds.stream().mapToLong(ProcessClocks::readNanos).toArray();
   }
 
   /** Returns whether the set changed. */
@@ -78,12 +69,12 @@ final class ThreadTable {
     listedNewestId = createdId;
     Set<String> processIds = listIds(PROC);
     rootIds.keySet().retainAll(processIds);
-    Set<Path> directories = new HashSet<>(); clockedProcessIds.clear();
+    Set<Path> directories = new HashSet<>();
     for (String processId : processIds) {
       long rootId = rootIds.computeIfAbsent(processId, ThreadTable::findRootId);
       if (rootId != UNRELATED && !excludedRootIds.contains(rootId)) {
         Path taskDirectory = PROC.resolve(processId).resolve("task");
-        listIds(taskDirectory).forEach(id -> directories.add(taskDirectory.resolve(id))); if (hasProcessClock(taskDirectory)) { clockedProcessIds.add(Integer.valueOf(processId)); }
+        listIds(taskDirectory).forEach(id -> directories.add(taskDirectory.resolve(id)));
       }
     }
     directories.remove(ownerDirectory);
@@ -107,11 +98,6 @@ final class ThreadTable {
     confirmedNewestId = listedNewestId;
   }
 
-  /** The clock of this process also counts the owning thread. */
-  private boolean hasProcessClock(Path directory) {
-    return ProcessClocks.isAvailable() && !directory.startsWith(Objects.requireNonNull(ownerDirectory.getParent()));
-  }
-
   private void retainThreads(Set<Path> directories) throws IOException {
     for (var entries = threads.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Path, KernelThread> entry = entries.next();
@@ -130,7 +116,7 @@ final class ThreadTable {
     boolean inJvm =
         KernelThread.readText(directory.resolve("../../comm")).matches("(java|keytool)\n");
     try {
-      threads.put(directory, new KernelThread(directory, inJvm, hasProcessClock(directory), buffer));
+      threads.put(directory, new KernelThread(directory, inJvm, buffer));
     } catch (IOException e) {
       if (Files.exists(directory.resolve("stat"))) {
         throw new UncheckedIOException("cannot observe thread " + directory, e);

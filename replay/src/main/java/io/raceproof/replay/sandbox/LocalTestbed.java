@@ -94,30 +94,24 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public void restartProcesses() {
-    endRun();
-    replaceProcesses(pool.releaseUsedProcesses(), 0);
+    restartProcesses(0);
   }
 
   @Override
   public void restartProcessesWithSpares() {
-    endRun();
-    List<ServiceProcess> used = pool.releaseUsedProcesses();
-    int spareCount = pool.countAffordableSpares(used, MachineLoad.countIdleCores());
-    used.forEach(ServiceProcess::kill);
-    replaceProcesses(used, spareCount);
+    try {
+      restartProcesses(MachineLoad.countIdleCores());
+    } catch (SandboxException e) {
+      // Instances that start together may conflict, as in a schema migration.
+      SandboxLog.printLine("host", e);
+      restartProcesses(0);
+    }
   }
 
-  private void replaceProcesses(List<ServiceProcess> used, int spareCount) {
-    try {
-      pool.assignFreshProcesses(origins, spareCount);
-      awaitStartingProcesses();
-    } catch (SandboxException e) {
-      // Instances of one service may conflict, as over a file lock or a schema migration.
-      SandboxLog.printLine("host", e);
-      used.forEach(ServiceProcess::kill);
-      pool.assignFreshProcesses(origins, 0);
-      awaitStartingProcesses();
-    }
+  private void restartProcesses(int idleCoreCount) {
+    endRun();
+    pool.replaceUsedProcesses(origins, idleCoreCount);
+    awaitStartingProcesses();
   }
 
   @Override

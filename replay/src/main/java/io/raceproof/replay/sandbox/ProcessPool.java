@@ -1,6 +1,5 @@
 package io.raceproof.replay.sandbox;
 
-import java.util.stream.Stream;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.replay.sandbox.ServiceProcess.State;
@@ -24,10 +23,8 @@ public final class ProcessPool {
   /** The memory reserved for a process that has not started yet. */
   private static final long STARTING_PROCESS_BYTES = 256L << 20;
 
-  /** Each idle process holds database connections, and threads of the host that every step scans. */
-  private static final int MAX_IDLE_INSTANCE_COUNT = 2;
-
-  private static final int MAX_SPARE_COUNT = 4;
+  /** Each instance of a service holds its own database connections. */
+  private static final int MAX_PARALLEL_SET_COUNT = 5;
 
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
@@ -56,33 +53,26 @@ public final class ProcessPool {
     serveOrigins(origins, State.USED);
   }
 
-  /** Unassigns and returns the assigned processes that have served a request. */
-  synchronized List<ServiceProcess> releaseUsedProcesses() {
-    List<ServiceProcess> used = listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
-    used.forEach(process -> process.setOrigin(null));
-    for (ServiceProcess released : used) {
-      streamIdleProcesses(released.getService()).filter(process -> process.getState() == State.USED)
-          .skip(MAX_IDLE_INSTANCE_COUNT).forEach(ServiceProcess::kill);
+  /**
+   * Gives each origin a process that has served no request. If that takes new processes, spares
+   * start beside them as far as {@code idleCoreCount} and the memory limit allow.
+   */
+  synchronized void replaceUsedProcesses(Collection<Origin> origins, int idleCoreCount) {
+    List<ServiceProcess> used =
+        listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
+    long usedBytes = used.stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    used.forEach(ServiceProcess::kill);
+    List<Origin> launched = serveOrigins(origins, State.FRESH);
+    if (launched.isEmpty()) {
+      return;
     }
-    return used;
-  }
-
-  /** Returns how many spares for each of {@code replaced} can start beside its replacement. */
-  synchronized int countAffordableSpares(List<ServiceProcess> replaced, int idleCoreCount) {
-    long replacedBytes = replaced.stream().mapToLong(ProcessPool::readResidentBytes).sum();
-    if (replacedBytes == 0) {
-      return 0;
-    }
-    long spareCount = Math.min(idleCoreCount / replaced.size() - 1L, computeFreeBytes() / replacedBytes);
-    return (int) Math.max(0, Math.min(MAX_SPARE_COUNT, spareCount));
-  }
-
-  /** Gives each origin without a process a fresh one. Each launch also starts {@code spareCount} spares. */
-  synchronized void assignFreshProcesses(Collection<Origin> origins, int spareCount) {
-    for (Origin origin : serveOrigins(origins, State.FRESH)) {
-      for (int index = 0; index < spareCount; index++) {
-        launchProcess(origin.service());
-      }
+    long bytesPerSet = Math.max(usedBytes, launched.size() * STARTING_PROCESS_BYTES);
+    long setCount =
+        Math.min(
+            Math.min(MAX_PARALLEL_SET_COUNT, idleCoreCount / launched.size()),
+            computeFreeBytes() / bytesPerSet);
+    for (int setIndex = 1; setIndex < setCount; setIndex++) {
+      launched.forEach(origin -> launchProcess(origin.service()));
     }
   }
 
@@ -205,21 +195,20 @@ public final class ProcessPool {
     return unserved;
   }
 
-  /** Used ones come first, which leaves fresh ones for restarts, and the oldest has compiled the most. */
-  private Stream<ServiceProcess> streamIdleProcesses(String service) {
-    return listProcesses(process -> process.getOrigin() == null && process.isAlive()).stream()
-        .filter(process -> process.getService().equals(service))
-        .sorted(Comparator.comparing(ServiceProcess::getState).reversed().thenComparingLong(ServiceProcess::getKey));
-  }
-
+  /** Prefers a used process, which leaves fresh ones for restarts. */
   private boolean assignWarmProcess(Origin origin, State latestState) {
-    Optional<ServiceProcess> warm =
-        streamIdleProcesses(origin.service()).filter(process -> process.getState().compareTo(latestState) <= 0).findFirst();
+    Optional<Map.Entry<Long, ServiceProcess>> warm =
+        processes.entrySet().stream()
+            .filter(entry -> entry.getValue().getOrigin() == null)
+            .filter(entry -> entry.getValue().getState().compareTo(latestState) <= 0)
+            .filter(entry -> entry.getValue().getService().equals(origin.service()))
+            .max(Comparator.comparing(entry -> entry.getValue().getState()))
+            .map(Map.Entry::copyOf);
     warm.ifPresent(
-        process -> {
-          processes.remove(process.getKey());
-          processes.put(process.getKey(), process);
-          process.setOrigin(origin);
+        entry -> {
+          processes.remove(entry.getKey());
+          processes.put(entry.getKey(), entry.getValue());
+          entry.getValue().setOrigin(origin);
         });
     return warm.isPresent();
   }

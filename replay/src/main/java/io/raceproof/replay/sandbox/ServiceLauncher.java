@@ -56,10 +56,12 @@ final class ServiceLauncher {
     Map<String, String> environment = builder.environment();
     environment.put("RACEPROOF_SERVICE", service);
     environment.putAll(entry.env());
-    ReplayEnvironment replay = new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()); environment.put(ReplayEnvironment.VARIABLE, replay.format());
+    environment.put(
+        ReplayEnvironment.VARIABLE,
+        new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()).format());
     environment.merge(OPTIONS_VARIABLE, buildJvmOptions(), (own, added) -> added + " " + own);
     try {
-      return new ServiceProcess(service, entry, replay, builder.start());
+      return new ServiceProcess(service, entry, bindAddress, builder.start());
     } catch (IOException e) {
       throw new SandboxException(
           "service " + service + " did not start in the sandbox: " + e.getMessage(),

@@ -1,6 +1,5 @@
 package io.raceproof.replay.sandbox;
 
-import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
@@ -21,7 +20,7 @@ final class ServiceProcess {
 
   private final String service;
   private final ServiceEntry entry;
-  private final ReplayEnvironment environment;
+  private final String bindAddress;
   private final Process process;
   private final SecretMask mask;
   private final OutputTail output;
@@ -41,19 +40,16 @@ final class ServiceProcess {
     USED
   }
 
-  ServiceProcess(String service, ServiceEntry entry, ReplayEnvironment environment, Process process) {
+  ServiceProcess(String service, ServiceEntry entry, String bindAddress, Process process) {
     this.service = service;
     this.entry = entry;
-    this.environment = environment;
+    this.bindAddress = bindAddress;
     this.process = process;
     mask = new SecretMask(entry);
     output = OutputTail.startReading(service, process.getInputStream(), mask);
   }
 
-  /** Keys grow in order of launch. */
- long getKey() { return environment.processKey(); }
-
- String getService() {
+  String getService() {
     return service;
   }
 
@@ -130,7 +126,7 @@ final class ServiceProcess {
     return findListener(recordedPort)
         .or(() -> findListener(Objects.requireNonNullElse(entry.port(), recordedPort)))
         .or(() -> listeners.stream().findFirst())
-        .map(listener -> new InetSocketAddress(environment.bindAddress(), listener.actualPort()));
+        .map(listener -> new InetSocketAddress(bindAddress, listener.actualPort()));
   }
 
   /** Describes {@code problem}, a predicate such as {@code "exited"}, with the last output. */

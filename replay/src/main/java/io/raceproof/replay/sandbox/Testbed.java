@@ -30,10 +30,10 @@ public interface Testbed {
    */
   void startProcesses(Set<Origin> origins);
 
-  /** Assigns processes that have served no request. The used ones stay warm for later jobs. */
+  /** Replaces the assigned processes with ones that have served no request. */
   void restartProcesses();
 
-  /** As {@link #restartProcesses}, but ends the used ones and uses idle cores to start spares for the next restarts. */
+  /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 
   /** Whether no assigned process has served a request. */

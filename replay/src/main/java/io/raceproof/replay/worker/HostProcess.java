@@ -142,7 +142,7 @@ final class HostProcess implements AutoCloseable {
         "-XX:TieredStopAtLevel=1",
         "-XX:CICompilerCount=1",
         "-XX:-UsePerfData",
-        "-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED",
+        "-XX:+ExitOnOutOfMemoryError",
         // Standard output carries the replies.
         "-XX:+DisplayVMOutputToStderr",
         "-Xlog:disable",
