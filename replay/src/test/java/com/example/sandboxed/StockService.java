@@ -8,7 +8,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import redis.clients.jedis.Jedis;
 
-/** Sells one unit per request. The path selects a racy or an atomic update, and a receipt or none. */
+/**
+ * Sells one unit per request. The path selects a racy or an atomic update, and a receipt or none.
+ */
 public final class StockService {
   private static final AtomicLong RECEIPT_SEQUENCE = new AtomicLong(1000);
 
@@ -23,7 +25,8 @@ public final class StockService {
 
   private static void sellUnit(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
-    try (exchange; Jedis redis = new Jedis("127.0.0.1", 6379)) {
+    try (exchange;
+        Jedis redis = new Jedis("127.0.0.1", 6379)) {
       String stored = redis.get("stock:7");
       if (path.contains("atomic")) {
         redis.decrBy("stock:7", 3);
@@ -31,7 +34,9 @@ public final class StockService {
         redis.set("stock:7", Long.toString((stored == null ? 50 : Long.parseLong(stored)) - 3));
       }
       if (path.contains("receipt")) {
-        redis.set("receipt:" + exchange.getRequestURI().getQuery(), "R" + RECEIPT_SEQUENCE.incrementAndGet());
+        redis.set(
+            "receipt:" + exchange.getRequestURI().getQuery(),
+            "R" + RECEIPT_SEQUENCE.incrementAndGet());
       }
       exchange.sendResponseHeaders(200, -1);
     }

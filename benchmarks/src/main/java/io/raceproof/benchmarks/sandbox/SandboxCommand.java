@@ -4,6 +4,7 @@ import io.raceproof.benchmarks.BenchOptions;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.Directories;
+import io.raceproof.replay.archive.ArchiveCache;
 import io.raceproof.replay.worker.Sandbox;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
@@ -73,20 +74,24 @@ public final class SandboxCommand implements Callable<Integer> {
       options.printResult(
           measureCorpus(
               corpus,
-              SandboxOptions.createDefault(ROOT.resolve("agent/target/raceproof-agent.jar"))));
+              SandboxOptions.createDefault(ROOT.resolve("agent/target/raceproof-agent.jar")),
+              workDirectory));
     } finally {
       Directories.deleteTree(workDirectory);
     }
     return wrongVerdictCount == 0 ? 0 : 1;
   }
 
-  private Result measureCorpus(Corpus corpus, SandboxOptions sandboxOptions) {
+  private Result measureCorpus(Corpus corpus, SandboxOptions sandboxOptions, Path workDirectory)
+      throws IOException {
     List<Bundle> bundles = corpus.bundles();
     Cost coldProof;
     Cost warmProof;
     Cost rerun;
     Cost refutation;
-    try (Sandbox sandbox = new Sandbox(sandboxOptions.withSlotCount(1))) {
+    try (ArchiveCache archives =
+            new ArchiveCache(workDirectory.resolve("archives"), sandboxOptions.isolation());
+        Sandbox sandbox = new Sandbox(sandboxOptions.withSlotCount(1), archives)) {
       Consumer<Bundle> prove =
           bundle ->
               expectHarm(bundle, sandbox.proveCandidate(bundle.candidate(), corpus.buggyBuild()));
@@ -109,17 +114,18 @@ public final class SandboxCommand implements Callable<Integer> {
         roundFigure(60 / warmProof.meanCpuSeconds),
         burstJobCount,
         sandboxOptions.slotCount(),
-        burstJobCount > 0 ? measureBurst(corpus, sandboxOptions) : 0,
+        burstJobCount > 0 ? measureBurst(corpus, sandboxOptions, workDirectory) : 0,
         wrongVerdictCount);
   }
 
   /** Returns the seconds until the last verdict. */
-  private double measureBurst(Corpus corpus, SandboxOptions sandboxOptions) {
+  private double measureBurst(Corpus corpus, SandboxOptions sandboxOptions, Path workDirectory)
+      throws IOException {
     BurstQueue queue = new BurstQueue(corpus.bundles(), burstJobCount);
     long startNanos = System.nanoTime();
     try (SandboxWorker worker =
         new SandboxWorker(
-            "bench", queue, (query, nearMicros) -> List.of(), corpus::buggyBuild, sandboxOptions)) {
+            "bench", queue, (query, nearMicros) -> List.of(), corpus::buggyBuild, sandboxOptions, workDirectory)) {
       worker.start();
       List<Verdict> verdicts = queue.awaitVerdicts();
       for (int index = 0; index < verdicts.size(); index++) {

@@ -1,12 +1,14 @@
 package io.raceproof.replay.host;
 
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.archive.ClassList;
 import io.raceproof.replay.sandbox.ServiceCheck;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of one {@link HostRequest}. Exactly one of {@code verdict} and {@code check} is set.
+ * The result of one {@link HostRequest}. At most one of {@code verdict} and {@code check} is set.
  *
  * @param warmServices the services that have a running process
  * @param buildPaths the files and directories from which the host has started services
@@ -17,4 +19,5 @@ public record HostReply(
     @Nullable ServiceCheck check,
     Set<String> warmServices,
     Set<String> buildPaths,
-    int storeCount) {}
+    int storeCount,
+    List<ClassList> classLists) {}

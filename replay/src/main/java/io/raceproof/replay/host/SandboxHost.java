@@ -2,6 +2,7 @@ package io.raceproof.replay.host;
 
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
@@ -68,6 +69,8 @@ public final class SandboxHost {
                 MEMORY_CHECK_SECONDS,
                 MEMORY_CHECK_SECONDS,
                 TimeUnit.SECONDS);
+    // Builds the deserializers before the first job needs them.
+    var unusedReader = Json.MAPPER.readerFor(HostRequest.ProveCandidate.class);
     while (true) {
       pipe.writeMessage(host.serveRequest(requests.take()));
     }
@@ -92,6 +95,10 @@ public final class SandboxHost {
                   new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE)
                       .rerunBundle(new Bundle(bundle.finding(), candidate, bundle.proof()))),
           null);
+    }
+    if (request instanceof HostRequest.SetArchives archives) {
+      testbed.getProcessPool().getClassSharing().setArchives(archives.archivesByService());
+      return createReply(null, null);
     }
     return createReply(null, testbed.checkService(((HostRequest.CheckService) request).service()));
   }
@@ -158,7 +165,12 @@ public final class SandboxHost {
   private HostReply createReply(@Nullable Verdict verdict, @Nullable ServiceCheck check) {
     ProcessPool pool = testbed.getProcessPool();
     return new HostReply(
-        verdict, check, pool.listWarmServices(), pool.listBuildPaths(), stores.countServers());
+        verdict,
+        check,
+        pool.listWarmServices(),
+        pool.listBuildPaths(),
+        stores.countServers(),
+        pool.getClassSharing().takeClassLists());
   }
 
   private static void readRequests(JsonPipe pipe, BlockingQueue<HostRequest> requests) {

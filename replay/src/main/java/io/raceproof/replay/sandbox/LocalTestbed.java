@@ -237,7 +237,15 @@ public final class LocalTestbed implements Testbed {
 
   private void startMissingProcesses() {
     pool.assignProcesses(origins);
-    awaitStartingProcesses();
+    try {
+      awaitStartingProcesses();
+    } catch (SandboxException e) {
+      // A JVM refuses the sandbox's class sharing options beside an AOT cache of its own.
+      if (!pool.disableSharingAfterFailure()) {
+        throw e;
+      }
+      startMissingProcesses();
+    }
   }
 
   private void awaitStartingProcesses() {

@@ -2,6 +2,7 @@ package io.raceproof.replay.sandbox;
 
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.replay.isolation.ProcessTrees;
 import io.raceproof.replay.sandbox.ServiceProcess.State;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,7 @@ public final class ProcessPool {
   /** Each instance of a service holds its own database connections. */
   private static final int MAX_PARALLEL_SET_COUNT = 5;
 
+  private final ClassSharing sharing;
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
 
@@ -37,8 +39,24 @@ public final class ProcessPool {
   private int gatePort;
 
   ProcessPool(TestbedSettings settings) {
-    launcher = new ServiceLauncher(settings);
+    sharing = new ClassSharing(settings);
+    launcher = new ServiceLauncher(settings, sharing);
     memoryLimitBytes = settings.memoryLimitBytes();
+  }
+
+  public ClassSharing getClassSharing() {
+    return sharing;
+  }
+
+  /**
+   * Returns whether a process failed that had class sharing options, which its service then loses.
+   */
+  synchronized boolean disableSharingAfterFailure() {
+    boolean disabled = false;
+    for (ServiceProcess process : listProcesses(ServiceProcess::hasFailed)) {
+      disabled |= sharing.disableService(process.getService());
+    }
+    return disabled;
   }
 
   /** Must precede the first launch. */
@@ -108,6 +126,7 @@ public final class ProcessPool {
     ServiceProcess process = processes.get(hello.processKey());
     if (process != null) {
       process.setHello(hello);
+      sharing.addProcess(process, hello);
     }
     return Optional.ofNullable(process);
   }
@@ -181,6 +200,7 @@ public final class ProcessPool {
 
   /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
   private List<Origin> serveOrigins(Collection<Origin> origins, State latestState) {
+    disableSharingAfterFailure();
     processes.values().removeIf(process -> !process.isAlive());
     List<Origin> unserved = new ArrayList<>();
     for (Origin origin : origins) {

@@ -36,8 +36,10 @@ final class ServiceLauncher {
           "-Dio.grpc.netty.shaded.io.netty.transport.noNative=true");
 
   private final TestbedSettings settings;
+  private final ClassSharing sharing;
 
-  ServiceLauncher(TestbedSettings settings) {
+  ServiceLauncher(TestbedSettings settings, ClassSharing sharing) {
+    this.sharing = sharing;
     this.settings = settings;
   }
 
@@ -59,7 +61,8 @@ final class ServiceLauncher {
     environment.put(
         ReplayEnvironment.VARIABLE,
         new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()).format());
-    environment.merge(OPTIONS_VARIABLE, buildJvmOptions(), (own, added) -> added + " " + own);
+    environment.merge(
+        OPTIONS_VARIABLE, buildJvmOptions(service, processKey), (own, added) -> added + " " + own);
     try {
       return new ServiceProcess(service, entry, bindAddress, builder.start());
     } catch (IOException e) {
@@ -69,8 +72,9 @@ final class ServiceLauncher {
     }
   }
 
-  private String buildJvmOptions() {
+  private String buildJvmOptions(String service, long processKey) {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
+    sharing.listJvmOptions(service, processKey).forEach(option -> options.add(quoteOption(option)));
     options.add(quoteOption("-javaagent:" + settings.agentJar()));
     // The sandbox's user id may differ from the one that owns the home directory.
     options.add(quoteOption("-Duser.home=" + System.getenv().getOrDefault("HOME", "/tmp")));

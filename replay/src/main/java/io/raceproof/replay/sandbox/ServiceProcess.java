@@ -3,6 +3,7 @@ package io.raceproof.replay.sandbox;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.replay.isolation.ProcessTrees;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One running catalog command, and what its agent has reported. Thread-safe. */
 final class ServiceProcess {
+
+  private static final int SIGKILL_STATUS = 137;
 
   private final String service;
   private final ServiceEntry entry;
@@ -63,6 +66,11 @@ final class ServiceProcess {
 
   boolean isAlive() {
     return process.isAlive();
+  }
+
+  /** Whether the process has exited with an error of its own. */
+  boolean hasFailed() {
+    return !process.isAlive() && process.exitValue() != 0 && process.exitValue() != SIGKILL_STATUS;
   }
 
   State getState() {

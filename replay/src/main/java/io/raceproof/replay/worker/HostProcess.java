@@ -3,12 +3,14 @@ package io.raceproof.replay.worker;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
+import io.raceproof.replay.archive.ArchiveCache;
+import io.raceproof.replay.archive.ClassArchive;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.JsonPipe;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.isolation.ProcessTrees;
 import io.raceproof.replay.sandbox.CatalogPaths;
-import io.raceproof.replay.sandbox.ProcessTrees;
 import io.raceproof.replay.sandbox.SandboxLog;
 import io.raceproof.replay.sandbox.TestbedSettings;
 import java.io.File;
@@ -41,14 +43,19 @@ final class HostProcess implements AutoCloseable {
   private final Map<String, ServiceEntry> catalog;
   private final Instant startTime = Instant.now();
   private final @Nullable Path temporaryDirectory;
+  private final @Nullable ArchiveCache archives;
   private final Process process;
   private final JsonPipe pipe;
   private volatile Set<String> warmServices = Set.of();
   private Set<String> buildPaths = Set.of();
+  private Map<String, ClassArchive> sentArchives = Map.of();
   private int storeCount;
 
   /** Returns once the host has sent an empty reply to its settings. */
-  HostProcess(SandboxOptions options, Map<String, ServiceEntry> catalog) throws IOException {
+  HostProcess(
+      SandboxOptions options, Map<String, ServiceEntry> catalog, @Nullable ArchiveCache archives)
+      throws IOException {
+    this.archives = archives;
     this.catalog = catalog;
     boolean isolated = options.isolation() != Isolation.NONE;
     temporaryDirectory = isolated ? null : Files.createTempDirectory("raceproof-");
@@ -57,8 +64,7 @@ final class HostProcess implements AutoCloseable {
         new ProcessBuilder(
                 options
                     .isolation()
-                    .wrapCommand(
-                        buildCommand(classPath), listVisiblePaths(options, catalog, classPath)))
+                    .wrapCommand(buildCommand(classPath), listVisiblePaths(options, classPath)))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().retainAll(INHERITED_VARIABLES);
     process = builder.start();
@@ -79,6 +85,20 @@ final class HostProcess implements AutoCloseable {
   }
 
   HostReply sendRequest(HostRequest request) throws IOException {
+    if (archives == null) {
+      return exchangeMessages(request);
+    }
+    Map<String, ClassArchive> currentArchives = archives.getArchivesByService();
+    if (!currentArchives.equals(sentArchives)) {
+      exchangeMessages(new HostRequest.SetArchives(currentArchives));
+      sentArchives = currentArchives;
+    }
+    HostReply reply = exchangeMessages(request);
+    reply.classLists().forEach(archives::addClassList);
+    return reply;
+  }
+
+  private HostReply exchangeMessages(HostRequest request) throws IOException {
     pipe.writeMessage(request);
     HostReply reply = pipe.readMessage(HostReply.class);
     warmServices = reply.warmServices();
@@ -151,10 +171,12 @@ final class HostProcess implements AutoCloseable {
         "io.raceproof.replay.host.SandboxHost");
   }
 
-  private static Set<Path> listVisiblePaths(
-      SandboxOptions options, Map<String, ServiceEntry> catalog, List<Path> classPath) {
+  private Set<Path> listVisiblePaths(SandboxOptions options, List<Path> classPath) {
     Set<Path> paths = new HashSet<>(classPath);
     paths.add(options.agentJar());
+    if (archives != null) {
+      paths.add(archives.getDirectory());
+    }
 
     paths.add(Path.of(System.getProperty("java.home")));
     for (String variable : List.of("PATH", "HOME", "JAVA_HOME")) {

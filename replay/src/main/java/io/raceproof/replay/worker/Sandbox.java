@@ -5,6 +5,7 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.archive.ArchiveCache;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.isolation.Isolation;
@@ -30,10 +31,17 @@ public final class Sandbox implements AutoCloseable {
   private static final int MAX_START_ATTEMPTS = 3;
 
   private final SandboxOptions options;
+  private final @Nullable ArchiveCache archives;
   private volatile @Nullable HostProcess host;
   private boolean closed;
 
   public Sandbox(SandboxOptions options) {
+    this(options, null);
+  }
+
+  /** The caller closes {@code archives}. */
+  public Sandbox(SandboxOptions options, @Nullable ArchiveCache archives) {
+    this.archives = archives;
     this.options = options;
   }
 
@@ -65,9 +73,11 @@ public final class Sandbox implements AutoCloseable {
     }
   }
 
-  /** Starts the host before the first job. */
-  void prepareHost(Configuration configuration) {
-    ensureHost(configuration);
+  /** Starts the host unless a job has. Any thread may call this. */
+  synchronized void prepareHost(Configuration configuration) {
+    if (host == null && !closed) {
+      ensureHost(configuration);
+    }
   }
 
   Set<String> getWarmServices() {
@@ -135,7 +145,7 @@ public final class Sandbox implements AutoCloseable {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        current = new HostProcess(options, configuration.services());
+        current = new HostProcess(options, configuration.services(), archives);
         host = current;
         return current;
       } catch (IOException e) {

@@ -7,10 +7,12 @@ import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.archive.ArchiveCache;
 import io.raceproof.replay.isolation.Isolation;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.sandbox.SandboxException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +52,7 @@ public final class SandboxWorker implements AutoCloseable {
   private final OperationSource operations;
   private final Supplier<Configuration> configuration;
   private final Isolation isolation;
+  private final ArchiveCache archives;
   private final List<Sandbox> slots;
 
   /** Most recently used first. Only the dispatcher removes elements. */
@@ -72,17 +75,23 @@ public final class SandboxWorker implements AutoCloseable {
       ReplayQueue queue,
       OperationSource operations,
       Supplier<Configuration> configuration,
-      SandboxOptions options) {
+      SandboxOptions options,
+      Path dataDirectory)
+      throws IOException {
     this.workerId = workerId;
     this.queue = queue;
     this.operations = operations;
     this.configuration = configuration;
     isolation = options.isolation();
-    slots = Stream.generate(() -> new Sandbox(options)).limit(options.slotCount()).toList();
+    archives =
+        new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
+    slots =
+        Stream.generate(() -> new Sandbox(options, archives)).limit(options.slotCount()).toList();
     idleSlots = new LinkedBlockingDeque<>(slots);
   }
 
   public void start() {
+    startTask(this::prepareHosts);
     startTask(this::dispatchJobs);
     startTask(this::renewLeases);
   }
@@ -96,14 +105,18 @@ public final class SandboxWorker implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     slots.forEach(Sandbox::close);
+    archives.close();
   }
 
-  private void dispatchJobs() throws InterruptedException {
+  private void prepareHosts() {
     try {
-      slots.get(0).prepareHost(configuration.get());
+      slots.forEach(slot -> slot.prepareHost(configuration.get()));
     } catch (SandboxException e) {
       LOGGER.warn("{}; {}", e.toVerdict().reason(), e.toVerdict().remedy());
     }
+  }
+
+  private void dispatchJobs() throws InterruptedException {
     while (!threads.isShutdown()) {
       idleSlots.addFirst(idleSlots.takeFirst());
       ReplayJob job = leaseJob();

@@ -3,7 +3,6 @@ package io.raceproof.replay.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.io.JdkTools;
-import io.raceproof.replay.sandbox.ProcessTrees;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

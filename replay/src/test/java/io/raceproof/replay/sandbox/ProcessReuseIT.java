@@ -2,33 +2,16 @@ package io.raceproof.replay.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.protocol.clock.Label;
-import io.raceproof.protocol.clock.TaskClock;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.event.Access;
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
-import io.raceproof.protocol.event.Position;
-import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.event.Site;
-import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.Trace;
-import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.http.HttpBody;
-import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
-import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.isolation.RunConfined;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
@@ -53,23 +36,34 @@ class ProcessReuseIT {
     Result cold = proveCandidate(fixture, candidate, ProvenCauses.NONE);
     Result warm = proveCandidate(fixture, candidate, ProvenCauses.NONE);
     assertThat(cold.verdict).isInstanceOf(Verdict.Confirmed.class);
-    Result proven = proveCandidate(fixture, candidate, ProvenCauses.NONE.withProof(((Verdict.Confirmed) cold.verdict).proof()));
+    Result proven =
+        proveCandidate(
+            fixture,
+            candidate,
+            ProvenCauses.NONE.withProof(((Verdict.Confirmed) cold.verdict).proof()));
 
-    assertThat(List.of(warm, proven)).extracting(Result::verdict).hasOnlyElementsOfType(Verdict.Confirmed.class);
-    assertThat(List.of(cold, warm, proven)).extracting(Result::startCount).containsExactly(1L, 1L, 0L);
+    assertThat(List.of(warm, proven))
+        .extracting(Result::verdict)
+        .hasOnlyElementsOfType(Verdict.Confirmed.class);
+    assertThat(List.of(cold, warm, proven))
+        .extracting(Result::startCount)
+        .containsExactly(1L, 1L, 0L);
   }
 
   @Test
   void serviceWithASequenceIsRefutedWarmButConfirmedOnlyOnFreshProcesses() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(STOCK);
-    Result atomic = proveCandidate(fixture, recordRace(fixture, "/atomic/receipt"), ProvenCauses.NONE);
+    Result atomic =
+        proveCandidate(fixture, recordRace(fixture, "/atomic/receipt"), ProvenCauses.NONE);
     assertThat(atomic.verdict).isInstanceOf(Verdict.Refuted.class);
     assertThat(atomic.startCount).isOne();
 
     fixture.beginNextRun();
     Result racy = proveCandidate(fixture, recordRace(fixture, "/sell/receipt"), ProvenCauses.NONE);
     assertThat(racy.verdict).isInstanceOf(Verdict.Confirmed.class);
-    assertThat(racy.startCount).as("four references and three reproductions").isGreaterThanOrEqualTo(7);
+    assertThat(racy.startCount)
+        .as("four references and three reproductions")
+        .isGreaterThanOrEqualTo(7);
   }
 
   /** Records two requests whose commands alternate, and ends the process that served them. */
@@ -84,19 +78,37 @@ class ProcessReuseIT {
     testbed.endRun();
     testbed.getProcessPool().listProcesses(process -> true).forEach(ServiceProcess::kill);
 
-    List<Event> commands = events.stream().filter(event -> event.kind() == EventKind.COMMAND).toList();
+    List<Event> commands =
+        events.stream().filter(event -> event.kind() == EventKind.COMMAND).toList();
     Witness witness =
-        new Witness(Signature.of(0, 0, 0), 0, Anomaly.NONE, commands.get(0).accesses().get(0).resource().hashKey(),
-            commands.get(0).getId(), commands.get(3).getId(), List.of(), 0, 0);
+        new Witness(
+            Signature.of(0, 0, 0),
+            0,
+            Anomaly.NONE,
+            commands.get(0).accesses().get(0).resource().hashKey(),
+            commands.get(0).getId(),
+            commands.get(3).getId(),
+            List.of(),
+            0,
+            0);
     List<Trace> traces =
-        Stream.of(1L, 2L).map(id -> new Trace(id, events.stream().filter(event -> event.position().traceId() == id).toList())).toList();
+        Stream.of(1L, 2L)
+            .map(
+                id ->
+                    new Trace(
+                        id,
+                        events.stream().filter(event -> event.position().traceId() == id).toList()))
+            .toList();
     return new Candidate(witness, traces, List.of(), List.of());
   }
 
-  private static Result proveCandidate(TestbedFixture fixture, Candidate candidate, ProvenCauses causes) {
+  private static Result proveCandidate(
+      TestbedFixture fixture, Candidate candidate, ProvenCauses causes) {
     ProcessPool pool = fixture.getTestbed().getProcessPool();
     long previousCount = pool.countLaunches();
-    Verdict verdict = new Prover(fixture.getTestbed(), fixture.getStores(), Declarations.NONE, causes).proveCandidate(candidate);
+    Verdict verdict =
+        new Prover(fixture.getTestbed(), fixture.getStores(), Declarations.NONE, causes)
+            .proveCandidate(candidate);
     return new Result(verdict, pool.countLaunches() - previousCount);
   }
 }

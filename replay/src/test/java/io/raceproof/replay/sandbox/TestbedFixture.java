@@ -1,9 +1,9 @@
 package io.raceproof.replay.sandbox;
 
-import com.example.sandboxed.StockService;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.sandboxed.SampleService;
+import com.example.sandboxed.StockService;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.ServiceEntry;
@@ -42,14 +42,17 @@ final class TestbedFixture {
   private static final String AGENT_JAR =
       ROOT.resolve("agent/target/raceproof-agent.jar").toString();
 
-  private final StoreSet stores; private final LocalTestbed testbed;
+  private final StoreSet stores;
+  private final LocalTestbed testbed;
 
   private TestbedFixture() throws IOException {
     Path directory = Files.createTempDirectory("testbed");
     Map<String, ServiceEntry> catalog = createCatalog(directory.toString());
-    stores = new StoreSet(new StoreEnvironment(directory, catalog)); testbed = new LocalTestbed(
-            new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30),
-            stores); stores.setRouteListener(testbed.getRouter()::addRoute);
+    stores = new StoreSet(new StoreEnvironment(directory, catalog));
+    testbed =
+        new LocalTestbed(
+            new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30), stores);
+    stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
   static TestbedFixture startRun(Origin... origins) throws IOException {
@@ -59,9 +62,11 @@ final class TestbedFixture {
     return fixture;
   }
 
-  StoreSet getStores() { return stores; }
+  StoreSet getStores() {
+    return stores;
+  }
 
- LocalTestbed getTestbed() {
+  LocalTestbed getTestbed() {
     return testbed;
   }
 
@@ -154,32 +159,43 @@ final class TestbedFixture {
     int port = SampleService.PORT;
     Duration timeout = Duration.ofMinutes(2);
     return Map.of(
-        "sample", new ServiceEntry(command, Map.of(), directory, port, null, timeout, Map.of()),
-        "stock", new ServiceEntry(List.of(java, "-cp", command.get(2), StockService.class.getName()), Map.of(), directory, port, null, timeout, Map.of()), "wrapped", new ServiceEntry(
-                wrapper,
-                Map.of("STARTUP_URL", "http://sample.invalid/echo"),
-                directory,
-                port,
-                null,
-                timeout,
-                Map.of("authorization", "Bearer sandbox")),
+        "sample",
+        new ServiceEntry(command, Map.of(), directory, port, null, timeout, Map.of()),
+        "stock",
+        new ServiceEntry(
+            List.of(java, "-cp", command.get(2), StockService.class.getName()),
+            Map.of(),
+            directory,
+            port,
+            null,
+            timeout,
+            Map.of()),
+        "wrapped",
+        new ServiceEntry(
+            wrapper,
+            Map.of("STARTUP_URL", "http://sample.invalid/echo"),
+            directory,
+            port,
+            null,
+            timeout,
+            Map.of("authorization", "Bearer sandbox")),
         "exiting",
-            new ServiceEntry(
-                List.of("sh", "-c", "echo ERROR: $DB_PASSWORD was rejected; seq 20; exit 7"),
-                Map.of("DB_PASSWORD", "hunter2"),
-                directory,
-                port,
-                null,
-                timeout,
-                Map.of()),
+        new ServiceEntry(
+            List.of("sh", "-c", "echo ERROR: $DB_PASSWORD was rejected; seq 20; exit 7"),
+            Map.of("DB_PASSWORD", "hunter2"),
+            directory,
+            port,
+            null,
+            timeout,
+            Map.of()),
         "not-java",
-            new ServiceEntry(
-                List.of("sleep", "600"),
-                Map.of(),
-                directory,
-                port,
-                null,
-                Duration.ofSeconds(1),
-                Map.of()));
+        new ServiceEntry(
+            List.of("sleep", "600"),
+            Map.of(),
+            directory,
+            port,
+            null,
+            Duration.ofSeconds(1),
+            Map.of()));
   }
 }

@@ -12,10 +12,11 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.archive.ArchiveCache;
 import io.raceproof.replay.isolation.ConfinedJvm;
 import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.replay.isolation.ProcessTrees;
 import io.raceproof.replay.plan.TraceBuilder;
-import io.raceproof.replay.sandbox.ProcessTrees;
 import io.raceproof.replay.sandbox.ServiceCheck;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,8 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +121,74 @@ class SandboxIT {
               Verdict.Inconclusive.class,
               verdict -> assertThat(verdict.reason()).contains("the replay engine failed"));
       assertThat(sandbox.getWarmServices()).containsExactly("service");
+    }
+  }
+
+  @Test
+  void startsFromTheArchiveThatAnotherSandboxListed() throws IOException {
+    Path jar = directory.resolve("service.jar");
+    assertThat(
+            ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(
+                    System.out,
+                    System.err,
+                    "cf",
+                    jar.toString(),
+                    "-C",
+                    ROOT.resolve("replay/target/test-classes").toString(),
+                    "com"))
+        .isZero();
+    String java = JdkTools.getPath("java");
+    String mainClass = SampleService.class.getName();
+    SandboxOptions options = createOptions().withUnisolatedFallback(entry -> true);
+    try (ArchiveCache archives =
+            new ArchiveCache(directory.resolve("archives"), options.isolation());
+        Sandbox listing = new Sandbox(options, archives);
+        Sandbox other = new Sandbox(options, archives)) {
+      // Prints where one of the service's classes came from, and exits.
+      Configuration probe =
+          createConfiguration(
+              directory,
+              "sh",
+              "-c",
+              "%s -Xlog:class+load --dry-run -cp %s java.net.http.HttpClient | grep 'http.HttpClient source'"
+                  .formatted(java, jar));
+      assertThat(other.checkService("service", probe).detail()).contains("source: jrt:");
+
+      for (int startCount = 0; startCount < ArchiveCache.MIN_START_COUNT; startCount++) {
+        Configuration changed =
+            createConfiguration(
+                directory, java, "-Dstart=" + startCount, "-cp", jar.toString(), mainClass);
+        assertThat(listing.checkService("service", changed).detail()).isEmpty();
+      }
+      await().atMost(TIMEOUT).until(() -> !archives.getArchivesByService().isEmpty());
+
+      assertThat(other.checkService("service", probe).detail())
+          .contains("source: shared objects file");
+    }
+  }
+
+  @Test
+  void retriesWithoutClassSharingOptionsThatAServiceRefuses() {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "sh",
+                "-c",
+                "case $JAVA_TOOL_OPTIONS in *ClassList*) exit 1;; esac; exec \"$@\"",
+                "wrapper"));
+    createSampleConfiguration(directory)
+        .services()
+        .values()
+        .forEach(entry -> command.addAll(entry.command()));
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
+      assertThat(
+              sandbox
+                  .checkService(
+                      "service", createConfiguration(directory, command.toArray(String[]::new)))
+                  .detail())
+          .isEmpty();
     }
   }
 

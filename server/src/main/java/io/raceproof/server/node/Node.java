@@ -180,7 +180,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startSandboxWorker(
-      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter) {
+      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter) throws IOException {
     reporter.refreshFingerprints();
     components.push(
         PeriodicTask.start(
@@ -193,7 +193,8 @@ public final class Node implements AutoCloseable {
             control.createProxy(ReplayQueue.class, Duration.ZERO),
             new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO)),
             configuration::getConfiguration,
-            sandbox);
+            sandbox,
+            options.dataDirectory());
     components.push(worker);
     worker.start();
   }

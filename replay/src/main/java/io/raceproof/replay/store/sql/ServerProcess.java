@@ -2,7 +2,7 @@ package io.raceproof.replay.store.sql;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.raceproof.replay.sandbox.ProcessTrees;
+import io.raceproof.replay.isolation.ProcessTrees;
 import io.raceproof.replay.sandbox.SandboxException;
 import java.io.Closeable;
 import java.io.File;

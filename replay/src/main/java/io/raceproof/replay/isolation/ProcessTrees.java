@@ -1,4 +1,4 @@
-package io.raceproof.replay.sandbox;
+package io.raceproof.replay.isolation;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +24,7 @@ public final class ProcessTrees {
   }
 
   /** Returns the private resident memory of {@code root} and its descendants. */
-  static long readResidentBytes(ProcessHandle root) {
+  public static long readResidentBytes(ProcessHandle root) {
     return Stream.concat(Stream.of(root), root.descendants())
         .mapToLong(ProcessTrees::readOwnResidentBytes)
         .sum();
