@@ -125,7 +125,12 @@ public final class SandboxCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try (SandboxWorker worker =
         new SandboxWorker(
-            "bench", queue, (query, nearMicros) -> List.of(), corpus::buggyBuild, sandboxOptions, workDirectory)) {
+            "bench",
+            queue,
+            (query, nearMicros) -> List.of(),
+            corpus::buggyBuild,
+            sandboxOptions,
+            workDirectory)) {
       worker.start();
       List<Verdict> verdicts = queue.awaitVerdicts();
       for (int index = 0; index < verdicts.size(); index++) {

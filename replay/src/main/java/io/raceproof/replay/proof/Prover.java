@@ -80,6 +80,10 @@ public final class Prover {
       Exploration.Options options =
           new Exploration.Options(
               candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM);
+      if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
+        // An anomaly is often a harm, whose proof would wait for a second start.
+        testbed.preferFreshProcesses(pair.get().liveSet().getOrigins());
+      }
       Verdict verdict = explorePlan(pair.get(), options);
       for (ReplayPlan triple :
           withThirdActor && !(verdict instanceof Verdict.Confirmed)

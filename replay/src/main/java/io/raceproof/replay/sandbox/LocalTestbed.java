@@ -93,6 +93,20 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public void preferFreshProcesses(Set<Origin> requiredOrigins) {
+    if (pool.needsLaunch(requiredOrigins)
+        && MachineLoad.countIdleCores() >= requiredOrigins.size()) {
+      pool.listProcesses(process -> process.getState() == State.USED).stream()
+          .filter(
+              process ->
+                  requiredOrigins.stream()
+                      .map(Origin::service)
+                      .anyMatch(process.getService()::equals))
+          .forEach(ServiceProcess::kill);
+    }
+  }
+
+  @Override
   public void restartProcesses() {
     restartProcesses(0);
   }

@@ -94,6 +94,14 @@ public final class ProcessPool {
     }
   }
 
+  /** Whether some service has fewer processes than {@code origins} need. */
+  synchronized boolean needsLaunch(Collection<Origin> origins) {
+    List<String> services = new ArrayList<>(origins.stream().map(Origin::service).toList());
+    listProcesses(ServiceProcess::isAlive)
+        .forEach(process -> services.remove(process.getService()));
+    return !services.isEmpty();
+  }
+
   /** Moves each origin to the next assigned process of its service. */
   synchronized void rotateAssignments() {
     for (List<ServiceProcess> instances :

@@ -30,6 +30,13 @@ public interface Testbed {
    */
   void startProcesses(Set<Origin> origins);
 
+  /**
+   * If one of {@code origins} needs a new process anyway and cores are idle, ends the used
+   * processes of their services, so that {@link #startProcesses} gives all of them fresh ones in
+   * the same time.
+   */
+  void preferFreshProcesses(Set<Origin> origins);
+
   /** Replaces the assigned processes with ones that have served no request. */
   void restartProcesses();
 

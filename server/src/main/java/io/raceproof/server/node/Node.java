@@ -180,7 +180,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void startSandboxWorker(
-      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter) throws IOException {
+      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter)
+      throws IOException {
     reporter.refreshFingerprints();
     components.push(
         PeriodicTask.start(
