@@ -78,16 +78,19 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
                 stack ->
                     stack
                         .takeWhile(frame -> !SiteCapture.isTaskBoundary(frame.getClassName()))
-                        .filter(frame -> CodeOwner.isStableApplicationClass(frame.getClassName()))
                         .toList());
     synchronized (this) {
       boolean scheduled = !addedClasses.isEmpty();
       for (StackWalker.StackFrame frame : frames) {
+        String className = SiteCapture.findApplicationClass(frame.getClassName());
+        if (className == null) {
+          continue;
+        }
         int signature = CalledMethods.hashSignature(frame.getMethodName(), frame.getDescriptor());
         if (methodsOnStacks
-            .computeIfAbsent(frame.getClassName(), name -> ConcurrentHashMap.newKeySet())
+            .computeIfAbsent(className, name -> ConcurrentHashMap.newKeySet())
             .add(signature)) {
-          addedClasses.add(frame.getClassName());
+          addedClasses.add(className);
         }
         if (signaturesOnStacks.add(signature)) {
           addedSignatures.add(signature);

@@ -16,6 +16,10 @@ public final class Invocation extends CallPath {
 
   public static Invocation enterMethod(long methodId) {
     Activation top = ThreadContext.getCurrent().top;
+    if (top.invocation == null) {
+      // The root notes the outermost method's return, after which its proxy may commit.
+      top.invocation = new Invocation(top, ROOT_METHOD_ID);
+    }
     Invocation invocation = new Invocation(top, methodId);
     top.invocation = invocation;
     return invocation;

@@ -32,14 +32,15 @@ final class CredentialHeaders {
     "idempotency", "fenc", "lock-token", "csrf", "xsrf"
   };
 
-  private static final Pattern ENCODED_UUID = Pattern.compile("[A-Za-z0-9]{48}");
+  private static final int ENCODED_UUID_LENGTH = 48;
+  private static final Pattern ENCODED_UUID = Pattern.compile("[A-Za-z0-9]+");
   private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
 
   private CredentialHeaders() {}
 
   /** Returns the UUID that {@code cookie} holds in Base64, as Spring Session's cookie does. */
   static @Nullable String decodeSessionId(String cookie) {
-    if (!ENCODED_UUID.matcher(cookie).matches()) {
+    if (cookie.length() != ENCODED_UUID_LENGTH || !ENCODED_UUID.matcher(cookie).matches()) {
       return null;
     }
     String decoded = new String(Base64.getDecoder().decode(cookie), StandardCharsets.ISO_8859_1);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * it, so that reading it costs no stack walk. Confined to the task's thread.
  */
 public class CallPath {
+  /** Stands for the library code that calls the outermost woven method. */
+  protected static final long ROOT_METHOD_ID = 0;
+
   private final long invocationHash;
   private int line;
 
@@ -27,7 +30,7 @@ public class CallPath {
 
   /** Returns the hash that a stack has if all its application {@code frames} are woven. */
   static long computeHash(List<CodeFrame> frames) {
-    long hash = 0;
+    long hash = new CallPath(null, ROOT_METHOD_ID).getHash();
     for (int index = frames.size() - 1; index >= 0; index--) {
       CodeFrame frame = frames.get(index);
       hash =

@@ -172,10 +172,17 @@ public final class SiteCapture {
    * only the proxy's frame names that method.
    */
   private static void addProxiedMethod(StackTraceElement frame, List<CodeFrame> frames) {
-    Matcher proxy = SPRING_PROXY.matcher(frame.getClassName());
-    if (proxy.matches() && CodeOwner.isStableApplicationClass(proxy.group(1))) {
-      frames.add(new CodeFrame(proxy.group(1), frame.getMethodName(), "", 0));
+    String className = findApplicationClass(frame.getClassName());
+    if (className != null) {
+      frames.add(new CodeFrame(className, frame.getMethodName(), "", 0));
     }
+  }
+
+  /** Returns the application class that {@code className} names or is Spring's proxy of. */
+  public static @Nullable String findApplicationClass(String className) {
+    Matcher proxy = SPRING_PROXY.matcher(className);
+    String target = proxy.matches() ? proxy.group(1) : className;
+    return CodeOwner.isStableApplicationClass(target) ? target : null;
   }
 
   private static <K, V> V putBounded(Map<K, V> cache, K key, V value) {
