@@ -96,3 +96,10 @@ A second set combined 28 flows with 18 of the styles: 181 of 216 bugs, and 11 fa
 A rerun showed one more false report, by chance. A correct spin lock stored whether it had waited, and the same handler filled an
 unrelated cache. The stale check was real and so was the novel value, but one did not cause the other. A value that no request stores
 alone is now evidence only in the checked key.
+
+## Redis commands
+
+Forty bugs, each on other commands or key formats, first scored 32. A write by `GETSET` looked like a lost claim, because its reply
+differs. A `WATCH` after the read was always preempted behind the `WATCH`, where it protects. Two requests that took the same code from
+a set, or the same invoice number, had no named harm, and now have a rule. A stale number that is only stored in a field stays
+`inconclusive`, and a balance within two years of the epoch time in seconds is taken for a time.

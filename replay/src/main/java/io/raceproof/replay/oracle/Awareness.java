@@ -1,6 +1,7 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +103,9 @@ final class Awareness {
                         .streamLaterWrites(suspect)
                         .anyMatch(
                             write ->
-                                write.getType() == AccessType.WRITE
+                                write.getType() != AccessType.INCREMENT
+                                    && write.access().after().kind() != ValueSummary.Kind.UNKNOWN
+                                    && write.access().after().kind() != ValueSummary.Kind.ABSENT
                                     && write.overlaps(stale.read())))
         && suspect
             .streamAccesses(actor)

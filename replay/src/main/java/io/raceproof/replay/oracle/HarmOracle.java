@@ -40,6 +40,7 @@ public final class HarmOracle {
             new IgnoredConflictRule(),
             new SharedScratchKeyRule(),
             new StaleCheckRule(),
+            new DuplicateAllocationRule(),
             new OrderViolationRule(),
             new LastQuantityRule()));
   }

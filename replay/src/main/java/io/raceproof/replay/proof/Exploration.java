@@ -125,7 +125,7 @@ final class Exploration {
       Schedule schedule = schedules.get(index);
       try {
         RunResult suspect = runner.execute(schedule);
-        if (suspect.blocked() && index < plannedCount) {
+        if (suspect.wasGuarded() && index < plannedCount) {
           search.listEarlierPreemptions(schedule).stream()
               .filter(earlier -> !schedules.contains(earlier))
               .forEach(schedules::add);

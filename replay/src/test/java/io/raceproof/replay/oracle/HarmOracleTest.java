@@ -22,7 +22,8 @@ class HarmOracleTest {
             CheckScenarios.streamChecks(),
             OrderScenarios.streamAll(),
             NoiseScenarios.streamAll(),
-            RepeatScenarios.streamAll())
+            RepeatScenarios.streamAll(),
+            AllocationScenarios.streamAll())
         .flatMap(Function.identity());
   }
 
