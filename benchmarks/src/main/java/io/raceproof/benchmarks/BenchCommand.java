@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks;
 
 import io.raceproof.benchmarks.agent.AgentCommand;
+import io.raceproof.benchmarks.agent.StacksCommand;
 import io.raceproof.benchmarks.burst.BurstCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       IngestCommand.class,
       AgentCommand.class,
+      StacksCommand.class,
       HotKeyCommand.class,
       SandboxCommand.class,
       BurstCommand.class,

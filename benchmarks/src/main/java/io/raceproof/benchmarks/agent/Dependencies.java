@@ -6,10 +6,12 @@ import com.sun.net.httpserver.HttpServer;
 import io.raceproof.emitter.LoopbackCollector;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.ExecutorService;
@@ -64,6 +66,11 @@ final class Dependencies implements AutoCloseable {
 
   long getEventCount() {
     return eventCount.sum();
+  }
+
+  /** Returns false if fewer than {@code expectedCount} events arrive. */
+  boolean waitForEventCount(long expectedCount) throws IOException {
+    return Polling.waitUntil(Duration.ofSeconds(10), () -> getEventCount() >= expectedCount);
   }
 
   long getSpanByteCount() {

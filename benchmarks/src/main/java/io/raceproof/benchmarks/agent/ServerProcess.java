@@ -28,7 +28,7 @@ final class ServerProcess implements AutoCloseable {
     Instant start = Instant.now();
     process = startProcess(command);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    while (!isListening()) {
+    while (!isListening(port)) {
       if (!process.isAlive() || Instant.now().isAfter(start.plus(START_TIMEOUT))) {
         close();
         throw new IOException("the process did not start listening: " + command);
@@ -88,7 +88,7 @@ final class ServerProcess implements AutoCloseable {
         .start();
   }
 
-  private boolean isListening() {
+  static boolean isListening(int port) {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       return socket.isConnected();
     } catch (IOException refused) {

@@ -1,6 +1,5 @@
 package io.raceproof.benchmarks.agent;
 
-import com.example.bench.CartService;
 import io.raceproof.protocol.io.JdkTools;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
 /** One instance of the service under one agent, and its measurements. */
@@ -33,7 +33,13 @@ final class Variant implements AutoCloseable {
       long residentMebibytes,
       long startupMillis) {}
 
-  Variant(String name, List<String> jvmOptions, Dependencies dependencies, long seed)
+  /** {@code argumentsForPort} returns the main class and its arguments. */
+  Variant(
+      String name,
+      List<String> jvmOptions,
+      Function<String, List<String>> argumentsForPort,
+      Dependencies dependencies,
+      long seed)
       throws IOException, InterruptedException {
     this.name = name;
     process =
@@ -51,12 +57,7 @@ final class Variant implements AutoCloseable {
                       "-Dsun.net.httpserver.nodelay=true",
                       "-cp",
                       System.getProperty("java.class.path")));
-              command.addAll(
-                  List.of(
-                      CartService.class.getName(),
-                      port,
-                      "" + dependencies.getRedisPort(),
-                      "" + dependencies.getHttpPort()));
+              command.addAll(argumentsForPort.apply(port));
               return command;
             });
     load = new CartLoad(dependencies, process.getPort(), seed);

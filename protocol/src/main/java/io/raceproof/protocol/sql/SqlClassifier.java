@@ -24,7 +24,7 @@ import java.util.Set;
  *
  * <p>A query reads its predicate, each of the predicate's terms, and the identifiers of the rows
  * that it returned. A write changes the terms of its filter and of its new values, and every
- * predicate that the same request has read and that the write may affect. Confined to one thread.
+ * predicate that the same request has read and that the write may affect. Thread-safe.
  */
 public final class SqlClassifier {
   private static final int MAX_KEYS_PER_SCAN = 64;
@@ -37,13 +37,15 @@ public final class SqlClassifier {
   }
 
   /** Classifies a request whose results are not known yet, without remembering its reads. */
-  public List<Access> predictAccesses(SqlRequest.Kind kind, List<Execution> executions) {
+  public synchronized List<Access> predictAccesses(
+      SqlRequest.Kind kind, List<Execution> executions) {
     SqlClassifier copy = new SqlClassifier(store);
     copy.reads.addAll(reads);
     return copy.classifyRequest(kind, executions);
   }
 
-  public List<Access> classifyRequest(SqlRequest.Kind kind, List<Execution> executions) {
+  public synchronized List<Access> classifyRequest(
+      SqlRequest.Kind kind, List<Execution> executions) {
     Set<Access> accesses = new LinkedHashSet<>();
     for (Execution execution : executions) {
       if (kind.executesStatements() && !execution.result().isError()) {

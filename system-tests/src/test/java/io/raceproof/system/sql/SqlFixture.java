@@ -1,17 +1,12 @@
 package io.raceproof.system.sql;
 
 import io.raceproof.agent.hook.jdbc.JdbcRecorder;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.ServiceEntry;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.sql.SqlDialect;
 import io.raceproof.protocol.sql.SqlIdentity;
-import io.raceproof.protocol.sql.SqlSession;
 import io.raceproof.replay.store.StoreEnvironment;
 import io.raceproof.replay.store.StoreSet;
+import io.raceproof.system.LocalServers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,11 +61,11 @@ abstract class SqlFixture {
     Files.writeString(directory.resolve("V2__tables.sql"), "\uFEFF" + SCHEMA.replace("\n", "\r\n"));
     Files.writeString(
         directory.resolve("V10__rates.sql"), "INSERT INTO rates VALUES ('DE', 19), ('FR', 20);");
-    identity = createIdentity(product);
+    identity = LocalServers.createIdentity(product);
     productionStores = createStores(directory);
     sandboxStores = createStores(directory);
-    production = JdbcRecorder.openConnection(startDatabase(productionStores, product));
-    sandbox = JdbcRecorder.openConnection(startDatabase(sandboxStores, product));
+    production = JdbcRecorder.openConnection(LocalServers.startDatabase(productionStores, product));
+    sandbox = JdbcRecorder.openConnection(LocalServers.startDatabase(sandboxStores, product));
   }
 
   @BeforeEach
@@ -138,36 +133,5 @@ abstract class SqlFixture {
             Map.of(),
             Map.of("sh*", "."));
     return new StoreSet(new StoreEnvironment(directory, Map.of("shop", service)));
-  }
-
-  private static SqlIdentity createIdentity(String product) {
-    return new SqlIdentity(
-        product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
-        "127.0.0.1",
-        1,
-        "shop");
-  }
-
-  /** Returns the JDBC URL. */
-  static String startDatabase(StoreSet stores, String product) throws IOException {
-    var session = new SqlSession(new SqlSession.Server("", product, "", List.of(), 0), 0, false);
-    int port =
-        stores
-            .prepareStore(
-                new Operation(
-                    Protocol.SQL,
-                    createIdentity(product).toString(),
-                    Bytes.EMPTY,
-                    Bytes.EMPTY,
-                    Completion.PENDING,
-                    session.toBytes()))
-            .privatePort();
-    return "jdbc:"
-        + product
-        + "://127.0.0.1:"
-        + port
-        + "/shop"
-        + "?allowMultiQueries=true"
-        + (product.equals("mariadb") ? "&sslMode=disable" : "");
   }
 }

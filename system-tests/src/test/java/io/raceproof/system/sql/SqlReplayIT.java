@@ -8,6 +8,7 @@ import com.example.sql.OrderService;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.sql.SqlSession;
 import io.raceproof.replay.store.StoreSet;
+import io.raceproof.system.LocalServers;
 import io.raceproof.system.ServiceFixture;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -37,7 +38,7 @@ class SqlReplayIT extends ServiceFixture {
         directory.resolve("schema.sql"),
         Stream.of(OrderFlow.values()).map(OrderFlow::formatSchema).toList());
     try (StoreSet production = SqlFixture.createStores(directory)) {
-      url = SqlFixture.startDatabase(production, product);
+      url = LocalServers.startDatabase(production, product);
       try (Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")) {
         SqlFixture.execute(connection, OrderFlow.listProductionStatements().toArray(String[]::new));
       }

@@ -142,7 +142,7 @@ final class ResultCapture {
           characterCount += cell.text().length();
         }
         row.replaceAll(ResultCapture::limitSize);
-        rows.add(SqlRedaction.redactRow(row, labels, expected.get(0).model()));
+        rows.add(row);
       }
       return new SqlResult("", SqlResult.UNKNOWN_COUNT, resultSet.next(), labels, rows);
     } finally {

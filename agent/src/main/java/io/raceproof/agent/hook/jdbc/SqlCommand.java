@@ -2,13 +2,11 @@ package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.sql.Execution;
 import io.raceproof.protocol.sql.SqlClassifier;
 import io.raceproof.protocol.sql.SqlIdentity;
@@ -35,16 +33,10 @@ final class SqlCommand {
   private static final SqlResult EXPECTED_RESULT = SqlResult.ofUpdateCount(SqlResult.UNKNOWN_COUNT);
   private static final int MAX_DESCRIPTION_LENGTH = 120;
   private static final ThreadLocal<@Nullable TraceClassifiers> CLASSIFIERS = new ThreadLocal<>();
-  private final SqlIdentity identity;
-  private final SqlSession session;
-  private final SqlRequest.Kind kind;
-  private Bytes request = Bytes.EMPTY;
-  private List<Access> predictedAccesses = List.of();
+  private final SqlContent.Header header;
 
   SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
-    this.identity = identity;
-    this.session = session;
-    this.kind = kind;
+    header = new SqlContent.Header(identity, session, kind);
   }
 
   static void countUnwatched(String description) {
@@ -61,8 +53,8 @@ final class SqlCommand {
   void announceSequence(List<SqlStatement> statements) {
     if (AgentRuntime.getBackend().isReplay()
         && statements.get(0).template().regionMatches(true, 0, "select", 0, 6)) {
-      request = new SqlRequest(kind, statements).toBytes();
-      AgentRuntime.getBackend().prepareStore(createOperation(Bytes.EMPTY, Completion.PENDING));
+      AgentRuntime.getBackend()
+          .prepareStore(header.createOperation(statements, Bytes.EMPTY, Completion.PENDING));
     }
   }
 
@@ -78,8 +70,7 @@ final class SqlCommand {
       if (model.kind() == StatementModel.Kind.UNPARSED && Tracer.isInsideEntry()) {
         countUnwatched("unparsed SQL: " + statement.template());
       }
-      expected.add(
-          new Execution(SqlRedaction.redactStatement(statement, model), model, EXPECTED_RESULT));
+      expected.add(new Execution(statement, model, EXPECTED_RESULT));
     }
     return recordCall(
         expected,
@@ -107,7 +98,7 @@ final class SqlCommand {
 
   private @Nullable Object recordCall(
       List<Execution> expected, DriverCall call, ResultSource results) throws Throwable {
-    Command command = beginCommand(expected);
+    PendingCommand command = beginCommand(expected);
     if (command == null) {
       return call.invokeDriver();
     }
@@ -129,51 +120,40 @@ final class SqlCommand {
     return returned;
   }
 
-  private @Nullable Command beginCommand(List<Execution> expected) {
+  private @Nullable PendingCommand beginCommand(List<Execution> expected) {
     try {
       Task task = Tracer.getOrStartTask();
       if (task == null) {
         return null;
       }
-      request =
-          new SqlRequest(kind, expected.stream().map(Execution::statement).toList()).toBytes();
-      List<Access> accesses = getClassifier(task).predictAccesses(kind, expected);
-      predictedAccesses = accesses;
+      SqlContent content =
+          new SqlContent(header, getClassifier(task), expected, Completion.PENDING);
+      String operation =
+          header.kind().executesStatements()
+              ? expected.get(0).statement().template()
+              : header.kind().name();
       Command command =
           Command.beginAt(
               task,
-              Tracer.captureSite(
-                  task,
-                  kind.executesStatements() && !expected.isEmpty()
-                      ? expected.get(0).statement().template()
-                      : kind.name()),
-              accesses.stream().mapToLong(access -> access.resource().hashKey()).toArray());
+              Tracer.captureSite(task, operation),
+              () -> content.hashKeys(task.getRedactor()));
       if (AgentRuntime.getBackend().isReplay()) {
-        command.gate(createOperation(Bytes.EMPTY, Completion.PENDING), accesses).join();
+        EventContent pending = content.createContent(task.getRedactor());
+        command.gate(pending.operation(), pending.accesses()).join();
       }
-      return command;
+      return new PendingCommand(command, content);
     } catch (RuntimeException | LinkageError failure) {
       reportFailure(failure);
       return null;
     }
   }
 
-  private void finishCommand(
-      Command command, Completion completion, Callable<List<Execution>> source) {
+  private static void finishCommand(
+      PendingCommand pending, Completion completion, Callable<List<Execution>> source) {
     try {
-      List<Execution> executions = source.call();
-      Bytes response =
-          completion == Completion.REPLIED
-              ? SqlResult.encodeAll(executions.stream().map(Execution::result).toList())
-              : Bytes.EMPTY;
-      command.finish(
-          createOperation(response, completion),
-          isPredictable(executions)
-              ? predictedAccesses
-              : getClassifier(command.getTask()).classifyRequest(kind, executions),
-          List.of());
+      pending.command.finish(pending.content.withOutcome(source.call(), completion));
     } catch (Exception | LinkageError failure) {
-      command.discard();
+      pending.command.discard();
       reportFailure(failure);
     }
   }
@@ -183,17 +163,6 @@ final class SqlCommand {
         .reportHookFailure("jdbc", "recording failed: " + failure.getClass().getName());
   }
 
-  /** The end of a transaction has no result of its own, unless it fails. */
-  private boolean isPredictable(List<Execution> executions) {
-    return !kind.executesStatements()
-        && (executions.isEmpty() || !executions.get(0).result().isError());
-  }
-
-  private Operation createOperation(Bytes response, Completion completion) {
-    return new Operation(
-        Protocol.SQL, identity.toString(), request, response, completion, session.toBytes());
-  }
-
   private SqlClassifier getClassifier(Task task) {
     TraceClassifiers classifiers = CLASSIFIERS.get();
     if (classifiers == null || classifiers.traceId != task.getTraceId()) {
@@ -201,13 +170,15 @@ final class SqlCommand {
       CLASSIFIERS.set(classifiers);
     }
     return classifiers.byStore.computeIfAbsent(
-        identity, store -> new SqlClassifier(store.toString()));
+        header.identity(), store -> new SqlClassifier(store.toString()));
   }
 
   private interface ResultSource {
     List<Execution> listExecutions(@Nullable Object returned, @Nullable SQLException failure)
         throws SQLException, ReflectiveOperationException;
   }
+
+  private record PendingCommand(Command command, SqlContent content) {}
 
   /** What this thread has read in its current trace. */
   private record TraceClassifiers(long traceId, Map<SqlIdentity, SqlClassifier> byStore) {}

@@ -1,7 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.SqlResult;
 import io.raceproof.protocol.sql.SqlStatement;
 import io.raceproof.protocol.sql.SqlValue;
 import io.raceproof.protocol.sql.StatementModel;
@@ -14,9 +15,25 @@ import java.util.stream.Stream;
 
 /** Redacts parameters, literals and cells by their column's name and by their content. */
 final class SqlRedaction {
-  private SqlRedaction() {}
+  private final Redactor redactor;
 
-  static SqlStatement redactStatement(SqlStatement statement, StatementModel model) {
+  SqlRedaction(Redactor redactor) {
+    this.redactor = redactor;
+  }
+
+  Execution redactExecution(Execution execution) {
+    SqlStatement statement = redactStatement(execution.statement(), execution.model());
+    SqlResult result = execution.result();
+    List<List<SqlValue>> rows = new ArrayList<>(result.rows());
+    rows.replaceAll(row -> redactRow(row, result.columns(), execution.model()));
+    return new Execution(
+        statement,
+        execution.model(),
+        new SqlResult(
+            result.errorState(), result.updateCount(), result.truncated(), result.columns(), rows));
+  }
+
+  private SqlStatement redactStatement(SqlStatement statement, StatementModel model) {
     String[] columns = model.listSlotColumns(statement.values().size());
     List<SqlValue> values = new ArrayList<>(columns.length);
     String fallbackColumn = null;
@@ -31,7 +48,7 @@ final class SqlRedaction {
     return new SqlStatement(statement.template(), values);
   }
 
-  static List<SqlValue> redactRow(List<SqlValue> row, List<String> labels, StatementModel model) {
+  private List<SqlValue> redactRow(List<SqlValue> row, List<String> labels, StatementModel model) {
     List<SqlValue> values = new ArrayList<>(row.size());
     for (int index = 0; index < row.size(); index++) {
       boolean resolved =
@@ -39,7 +56,7 @@ final class SqlRedaction {
       String label = labels.get(index);
       values.add(
           redactValue(
-              resolved && !AgentRuntime.getRedactor().isRedactedField(label)
+              resolved && !redactor.isRedactedField(label)
                   ? model.outputs().get(index).columns().get(0).name()
                   : label,
               row.get(index)));
@@ -51,15 +68,14 @@ final class SqlRedaction {
    * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any column that
    * the statement names.
    */
-  private static String findRedactedColumn(String template) {
+  private String findRedactedColumn(String template) {
     return Stream.of(template.toLowerCase(Locale.ROOT).split("\\W+", -1))
-        .filter(AgentRuntime.getRedactor()::isRedactedField)
+        .filter(redactor::isRedactedField)
         .findFirst()
         .orElse("");
   }
 
-  private static SqlValue redactValue(String column, SqlValue value) {
-    Redactor redactor = AgentRuntime.getRedactor();
+  private SqlValue redactValue(String column, SqlValue value) {
     return switch (value.type()) {
       case TEXT, NUMBER -> {
         byte[] original = value.text().getBytes(StandardCharsets.UTF_8);

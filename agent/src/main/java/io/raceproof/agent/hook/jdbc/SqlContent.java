@@ -1,0 +1,98 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.agent.context.ContentSource;
+import io.raceproof.agent.context.EventContent;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.sql.Execution;
+import io.raceproof.protocol.sql.SqlClassifier;
+import io.raceproof.protocol.sql.SqlIdentity;
+import io.raceproof.protocol.sql.SqlRequest;
+import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.protocol.sql.SqlStatement;
+import io.raceproof.protocol.sql.SqlValue;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The statements and results of one command, which are redacted and classified off the request's
+ * thread.
+ */
+record SqlContent(
+    Header header, SqlClassifier classifier, List<Execution> executions, Completion completion)
+    implements ContentSource {
+  private static final long BYTES_PER_VALUE = 64;
+  private static final long BYTES_PER_EXECUTION = 256;
+
+  @Override
+  public EventContent createContent(Redactor redactor) {
+    SqlRedaction redaction = new SqlRedaction(redactor);
+    List<Execution> redacted = new ArrayList<>(executions.size());
+    List<SqlStatement> statements = new ArrayList<>(executions.size());
+    List<SqlResult> results = new ArrayList<>(executions.size());
+    for (Execution original : executions) {
+      Execution execution = redaction.redactExecution(original);
+      redacted.add(execution);
+      statements.add(execution.statement());
+      results.add(execution.result());
+    }
+    Bytes response = completion == Completion.REPLIED ? SqlResult.encodeAll(results) : Bytes.EMPTY;
+    return new EventContent(
+        header.createOperation(statements, response, completion),
+        completion == Completion.PENDING
+            ? classifier.predictAccesses(header.kind, redacted)
+            : classifier.classifyRequest(header.kind, redacted),
+        List.of());
+  }
+
+  @Override
+  public long estimateBytes() {
+    long total = 0;
+    for (Execution execution : executions) {
+      total +=
+          BYTES_PER_EXECUTION
+              + execution.statement().template().length()
+              + estimateValueBytes(execution.statement().values());
+      for (List<SqlValue> row : execution.result().rows()) {
+        total += estimateValueBytes(row);
+      }
+    }
+    return total;
+  }
+
+  SqlContent withOutcome(List<Execution> actual, Completion outcome) {
+    return new SqlContent(header, classifier, actual, outcome);
+  }
+
+  long[] hashKeys(Redactor redactor) {
+    return createContent(redactor).accesses().stream()
+        .mapToLong(access -> access.resource().hashKey())
+        .toArray();
+  }
+
+  private static long estimateValueBytes(List<SqlValue> values) {
+    long total = 0;
+    for (SqlValue value : values) {
+      total += BYTES_PER_VALUE + value.text().length();
+    }
+    return total;
+  }
+
+  /** Where, and in which transaction, a command executes. */
+  record Header(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
+    Operation createOperation(
+        List<SqlStatement> statements, Bytes response, Completion completion) {
+      return new Operation(
+          Protocol.SQL,
+          identity.toString(),
+          new SqlRequest(kind, statements).toBytes(),
+          response,
+          completion,
+          session.toBytes());
+    }
+  }
+}
