@@ -73,8 +73,9 @@ stalled the leader, requests timed out and were repeated on new TLS connections,
 monitor. It recovered after 25 s. Offers now wait in their own queue and are refused after a second, and collectors batch repeats for 500 ms.
 
 The quota for incomplete candidates was first a rate, 25 per second. A fault test then lost the finding of one conflict in 2,718 after a
-long rolling restart, probably because it was deferred for over 60 s. The rate now applies only to signatures that already have a
-finding, and an outage of the controller does not count toward the 60 s.
+long rolling restart, and eight in another run, because they were deferred for over 60 s. The rate now applies only to signatures that already have a
+finding, and an outage of the controller does not count toward the 60 s. That was not enough: on starved CPUs, two more runs lost 9 and about
+150 findings. A class that waits only for an assembly now pins the log for as long as that takes. Only a queue limit sheds.
 
 ## Leases
 

@@ -9,6 +9,7 @@ import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
@@ -113,7 +114,10 @@ final class RaceproofCluster implements BatchTarget {
 
   @Override
   public InetSocketAddress getAddress(int emitterIndex, int failureCount) {
-    return addresses.get((emitterIndex + failureCount) % addresses.size());
+    // One collector's emitters must not all fail over to the same other one.
+    long position =
+        failureCount == 0 ? emitterIndex : Hashing.combineHashes(emitterIndex, failureCount);
+    return addresses.get(Math.floorMod(position, addresses.size()));
   }
 
   @Override

@@ -66,7 +66,9 @@ final class WitnessQueue {
     return monotonicMicros >= nextOfferMicros;
   }
 
-  /** Whether the controller has not received these witnesses, so that the log must retain them. */
+  /**
+   * Whether the controller has not decided on these witnesses, so that the log must retain them.
+   */
   boolean isPinned() {
     return firstOfferMicros == Long.MAX_VALUE;
   }
@@ -121,7 +123,8 @@ final class WitnessQueue {
   }
 
   void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
-    firstOfferMicros = Math.min(firstOfferMicros, monotonicMicros);
+    firstOfferMicros =
+        decision.retained() ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros);
     occurrenceCount -= offer.occurrenceCount();
     long retryMicros =
         monotonicMicros

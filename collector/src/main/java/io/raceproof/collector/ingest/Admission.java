@@ -147,9 +147,13 @@ public final class Admission {
     overloadedUntilMicros = now + OVERLOAD_HOLD_MICROS;
   }
 
-  /** Whether this collector stays overloaded while most others are not. */
+  /**
+   * Whether this collector stays overloaded while most others are not. Shuffle lag does not count:
+   * it follows the slowest shard, so moving emitters only moves the overload.
+   */
   boolean isOverloadedAlone() {
-    return scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
+    return (shuffleLagMicros <= MAX_SHUFFLE_LAG_MICROS || storage.isFull())
+        && scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
         && !peers.isClusterOverloaded();
   }
 

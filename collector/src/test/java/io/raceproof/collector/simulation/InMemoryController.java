@@ -50,6 +50,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   private long rosterVersion;
   private long occurrenceCount;
   private boolean accepting = true;
+  private boolean retaining;
   private final Set<Witness> attemptedWitnesses = new HashSet<>();
   private volatile boolean slow;
   private long nextAcceptMicros;
@@ -95,7 +96,9 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   @Override
   public synchronized List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
     occurrenceCount += offers.stream().mapToLong(WitnessOffer::occurrenceCount).sum();
-    return offers.stream().map(offer -> new OfferDecision(acceptOffer(), 0)).toList();
+    return offers.stream()
+        .map(offer -> new OfferDecision(acceptOffer(), 0, retaining && !accepting))
+        .toList();
   }
 
   private boolean acceptOffer() {
@@ -120,6 +123,10 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
 
   synchronized ClusterMap getMap() {
     return map;
+  }
+
+  synchronized void setRetaining(boolean value) {
+    retaining = value;
   }
 
   synchronized void setAccepting(boolean value) {

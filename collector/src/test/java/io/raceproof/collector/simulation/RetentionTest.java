@@ -7,10 +7,25 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
+  private final Simulation simulation = new Simulation(1, Mutation.NONE);
+  private final SimulatedCluster cluster = simulation.cluster;
+
+  @Test
+  void witnessThatWaitsForAnAssemblyOutlastsTheRetention() {
+    cluster.controller.setAccepting(false);
+    cluster.controller.setRetaining(true);
+    simulation.workload.startRace();
+    cluster.queue.runFor(150 * SECOND);
+
+    cluster.controller.setAccepting(true);
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.history.candidates)
+        .anyMatch(candidate -> candidate.missingEvidence().isEmpty());
+  }
+
   @Test
   void deferredWitnessOutlastsAControllerOutage() {
-    Simulation simulation = new Simulation(1, Mutation.NONE);
-    SimulatedCluster cluster = simulation.cluster;
     cluster.controller.setAccepting(false);
     simulation.workload.startRace();
     cluster.queue.runFor(10 * SECOND);
@@ -28,8 +43,6 @@ class RetentionTest {
 
   @Test
   void backlogOfDeferredWitnessesDoesNotStopRetention() {
-    Simulation simulation = new Simulation(1, Mutation.NONE);
-    SimulatedCluster cluster = simulation.cluster;
     cluster.controller.setSlow(true);
     simulation.startRaces();
     cluster.queue.runFor(240 * SECOND);

@@ -59,7 +59,7 @@ final class OfferPolicy {
     if (state.getSignatures().findHistory(history.getId()).isEmpty()) {
       return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
           ? ACCEPTED
-          : markDeferred(witness, deferOffer(DEFERRED_MILLIS, now), now);
+          : markDeferred(witness, deferOffer(DEFERRED_MILLIS, now), /* retained= */ true, now);
     }
     return history.shouldShowIncomplete(witness, now)
             && reservations.tryReserve(offer, Quota.REPEATED_INCOMPLETE, now)
@@ -105,12 +105,13 @@ final class OfferPolicy {
         quota == Quota.RECENT_ANOMALY
             ? new OfferDecision(false, DEFERRED_MILLIS)
             : deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
-    return first ? markDeferred(witness, decision, now) : decision;
+    return first ? markDeferred(witness, decision, /* retained= */ admitted, now) : decision;
   }
 
-  private OfferDecision markDeferred(Witness witness, OfferDecision decision, Instant now) {
+  private OfferDecision markDeferred(
+      Witness witness, OfferDecision decision, boolean retained, Instant now) {
     untested.markDeferred(witness, now.plusMillis(decision.retryAfterMillis()));
-    return decision;
+    return new OfferDecision(false, decision.retryAfterMillis(), retained);
   }
 
   /** Gives the next offer its own time in a schedule that all collectors share. */

@@ -64,7 +64,7 @@ class BacklogTest {
     assertThat(getQueue().shed()).isZero();
 
     for (int second = 0; second < 120; second++) {
-      leader.offerWitness(createAnomaly(CLASS_COUNT));
+      assertThat(leader.offerWitness(createAnomaly(CLASS_COUNT)).retained()).isFalse();
       leader.advanceSeconds(1);
     }
 
@@ -76,7 +76,10 @@ class BacklogTest {
 
   @Test
   void assembliesAreBoundedForAnomaliesToo() throws IOException {
-    assertThat(sink.offerWitnesses(offers)).filteredOn(OfferDecision::accepted).hasSize(128);
+    List<OfferDecision> decisions = sink.offerWitnesses(offers);
+
+    assertThat(decisions).filteredOn(OfferDecision::accepted).hasSize(128);
+    assertThat(decisions).filteredOn(OfferDecision::retained).hasSize(CLASS_COUNT - 128);
   }
 
   @Test
