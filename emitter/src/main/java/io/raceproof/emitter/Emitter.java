@@ -23,11 +23,14 @@ public final class Emitter implements AutoCloseable {
   private final EmitterSession session;
   private volatile EmitterLedger ledger;
 
+  /** Confined to the emitter's thread. */
+  private long nextTickMicros;
+
   private Emitter(EmitterSettings settings, Credentials credentials) {
     transport = new SocketTransport(credentials, clock, actions::add);
     session = new EmitterSession(settings, credentials.token(), clock, transport);
     ledger = session.getLedger();
-    session.getBuffer().setBacklogListener(() -> actions.add(EmitterSession::processEvents));
+    session.getBuffer().setBacklogListener(() -> actions.add(unused -> processBacklog()));
   }
 
   /** Returns without waiting for a collector. Throws only if the credentials cannot be read. */
@@ -64,7 +67,7 @@ public final class Emitter implements AutoCloseable {
 
   private void runSession() {
     try (transport) {
-      long nextTickMicros = 0;
+
       while (!session.isFinished()) {
         // Frames go before a due tick, so that a pause of this process does not cause a failover.
         Consumer<EmitterSession> action =
@@ -72,13 +75,26 @@ public final class Emitter implements AutoCloseable {
         if (action != null) {
           action.accept(session);
         } else {
-          session.runTick();
-          nextTickMicros = clock.readLocalMicros() + session.getTickDelayMicros();
+          runTick();
         }
         ledger = session.getLedger();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** A continuous backlog must not postpone the ticks, which detect a failed collector. */
+  private void processBacklog() {
+    if (clock.readLocalMicros() >= nextTickMicros) {
+      runTick();
+    } else {
+      session.processEvents();
+    }
+  }
+
+  private void runTick() {
+    session.runTick();
+    nextTickMicros = clock.readLocalMicros() + session.getTickDelayMicros();
   }
 }
