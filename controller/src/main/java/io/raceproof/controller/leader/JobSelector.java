@@ -36,6 +36,12 @@ final class JobSelector {
   /** Limits the large jobs that run together, except for new anomalies. See journal/scale.md. */
   private static final int SLOTS_PER_LARGE_JOB = 4;
 
+  /**
+   * A proof makes its signature's other jobs pointless, so they run beside it only while fewer than
+   * one in this many slots is busy.
+   */
+  private static final int SLOTS_PER_DUPLICATE_JOB = 4;
+
   /** A key with more jobs than this yields to the others. */
   private static final int KEY_BACKLOG_JOB_COUNT = 32;
 
@@ -70,6 +76,10 @@ final class JobSelector {
       } else if (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY) {
         waiting.computeIfAbsent(job.priority(), unused -> new ArrayList<>()).add(job);
       }
+    }
+    if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
+      waiting.values().forEach(jobs -> jobs.removeIf(job -> runningCounts.containsKey(job.groupId())));
+      waiting.values().removeIf(List::isEmpty);
     }
     Priority priority = selectPriority(waiting.keySet());
     List<Job> eligible = waiting.getOrDefault(priority, List.of());

@@ -49,10 +49,12 @@ class ReplaySchedulingTest {
     Witness anomaly = createAnomaly(9000);
     assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
     leader.submitWitness(anomaly);
-    assertThat(leaseWitness()).isEqualTo(anomaly);
+    ReplayJob running = leader.leaseJob();
+    assertThat(running.decodeCandidate().witness()).isEqualTo(anomaly);
 
-    Witness repeat = createAnomaly(9000);
-    leader.submitWitness(repeat);
+    Witness repeat = createAnomaly(9000); leader.submitWitness(repeat);
+    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness())).doesNotContain(repeat);
+    leader.completeJob(running, REFUTED);
     assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
         .contains(repeat);
   }
