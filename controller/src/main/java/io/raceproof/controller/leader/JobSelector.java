@@ -78,7 +78,9 @@ final class JobSelector {
       }
     }
     if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
-      waiting.values().forEach(jobs -> jobs.removeIf(job -> runningCounts.containsKey(job.groupId())));
+      waiting
+          .values()
+          .forEach(jobs -> jobs.removeIf(job -> runningCounts.containsKey(job.groupId())));
       waiting.values().removeIf(List::isEmpty);
     }
     Priority priority = selectPriority(waiting.keySet());

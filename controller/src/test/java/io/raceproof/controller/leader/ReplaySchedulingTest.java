@@ -52,8 +52,10 @@ class ReplaySchedulingTest {
     ReplayJob running = leader.leaseJob();
     assertThat(running.decodeCandidate().witness()).isEqualTo(anomaly);
 
-    Witness repeat = createAnomaly(9000); leader.submitWitness(repeat);
-    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness())).doesNotContain(repeat);
+    Witness repeat = createAnomaly(9000);
+    leader.submitWitness(repeat);
+    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
+        .doesNotContain(repeat);
     leader.completeJob(running, REFUTED);
     assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
         .contains(repeat);

@@ -20,8 +20,11 @@ import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,8 @@ final class Exploration {
   private final HarmOracle oracle;
   private final Options options;
   private final ReferenceRuns references;
+  private final Set<Schedule> harmlessSchedules = new HashSet<>();
+  private boolean screeningFailed;
   private Verdict.@Nullable Inconclusive firstDoubt;
 
   /** Production's own interleaving as the processes' first run; null if they were warm. */
@@ -83,16 +88,17 @@ final class Exploration {
   private Verdict screenSchedules() throws IOException {
     try {
       Verdict verdict = searchSchedules();
-      if (verdict instanceof Verdict.Refuted) {
-        for (int actor : plan.listActors()) {
-          references.checkRepeatable(List.of(actor));
-        }
+      for (int actor : plan.listActors()) {
+        references.checkRepeatable(List.of(actor));
+      }
+      if (verdict instanceof Verdict.Refuted && !screeningFailed) {
         return verdict;
       }
+      throw new StateLeakException(ProcessReuse.NONE, harmlessSchedules);
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
+      throw new StateLeakException(ProcessReuse.NONE);
     }
-    throw new StateLeakException(ProcessReuse.NONE);
   }
 
   private Verdict searchSchedules() throws IOException {
@@ -123,6 +129,9 @@ final class Exploration {
     int plannedCount = schedules.size();
     for (int index = 0; index < schedules.size(); index++) {
       Schedule schedule = schedules.get(index);
+      if (options.screenedSchedules.contains(schedule)) {
+        continue;
+      }
       try {
         RunResult suspect = runner.execute(schedule);
         if (suspect.wasGuarded() && index < plannedCount) {
@@ -179,10 +188,12 @@ final class Exploration {
           .executeProbe(schedule.withPerturbation())
           .ifPresent(run -> references.addRepetition(suspect, run));
       references.repeatRuns();
-      if (references.judgeRun(suspect) instanceof Judgment.Harmless) {
-        return Optional.empty();
+      if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {
+        screeningFailed = true;
+      } else if (!suspect.blocked()) {
+        harmlessSchedules.add(schedule);
       }
-      throw new StateLeakException(ProcessReuse.NONE);
+      return Optional.empty();
     }
     Optional<Judgment.Harmful> harm = findHarm(suspect);
     return harm.isEmpty()
@@ -247,7 +258,10 @@ final class Exploration {
     }
     return coldRun == null
         || findSameHarm(coldRun, diagnosis)
-            .filter(cold -> cold.resources().equals(diagnosis.resources()))
+            .filter(
+                cold ->
+                    cold.resources().equals(diagnosis.resources())
+                        || !Collections.disjoint(cold.rootCauses(), diagnosis.rootCauses()))
             .isEmpty();
   }
 
@@ -337,9 +351,15 @@ final class Exploration {
       List<PatternUsage> patternUsages,
       boolean recordedBuild,
       ProvenCauses provenCauses,
-      ProcessReuse reuse) {
-    Options withReuse(ProcessReuse nextReuse) {
-      return new Options(patternUsages, recordedBuild, provenCauses, nextReuse);
+      ProcessReuse reuse,
+      Set<Schedule> screenedSchedules) {
+    Options withLessReuse(StateLeakException leak) {
+      return new Options(
+          patternUsages,
+          recordedBuild,
+          provenCauses,
+          leak.getNextReuse(),
+          leak.getHarmlessSchedules());
     }
   }
 }

@@ -79,7 +79,7 @@ public final class Prover {
       }
       Exploration.Options options =
           new Exploration.Options(
-              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM);
+              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Set.of());
       if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
         // An anomaly is often a harm, whose proof would wait for a second start.
         testbed.preferFreshProcesses(pair.get().liveSet().getOrigins());
@@ -132,7 +132,7 @@ public final class Prover {
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
-      return explorePlan(plan, options.withReuse(e.getNextReuse()));
+      return explorePlan(plan, options.withLessReuse(e));
     } catch (SandboxException e) {
       return e.toVerdict();
     } catch (IOException e) {
