@@ -103,3 +103,6 @@ Forty bugs, each on other commands or key formats, first scored 32. A write by `
 differs. A `WATCH` after the read was always preempted behind the `WATCH`, where it protects. Two requests that took the same code from
 a set, or the same invoice number, had no named harm, and now have a rule. A stale number that is only stored in a field stays
 `inconclusive`, and a balance within two years of the epoch time in seconds is taken for a time.
+
+A request with a pipeline of 100 decrements kept the oracle busy for over 90 s: every pair of a lost and a harmful write recomputed which
+actors were refused. Those answers are now cached, and a loop is represented by its first and last write.

@@ -18,6 +18,9 @@ final class Awareness {
   private final KeyRoles roles;
   private final Map<ActorInRun, Behavior> behaviors = new HashMap<>();
 
+  private final Map<List<Integer>, Optional<MaskedRun>> baselines = new HashMap<>();
+  private final Map<Integer, Boolean> refusals = new HashMap<>();
+
   Awareness(MaskedRun suspect, List<MaskedRun> references, KeyRoles roles) {
     this.suspect = suspect;
     this.references = references;
@@ -34,6 +37,10 @@ final class Awareness {
    * One exists exactly when the actor was unaware of {@code other}.
    */
   Optional<MaskedRun> findBaseline(int actor, int other) {
+    return baselines.computeIfAbsent(List.of(actor, other), unused -> selectBaseline(actor, other));
+  }
+
+  private Optional<MaskedRun> selectBaseline(int actor, int other) {
     return references.stream()
         .filter(
             run ->
@@ -51,6 +58,10 @@ final class Awareness {
 
   /** Whether the actor answered differently than alone, skipped a mutation or lost a claim. */
   boolean wasRefused(int actor) {
+    return refusals.computeIfAbsent(actor, this::actsUnlikeAlone);
+  }
+
+  private boolean actsUnlikeAlone(int actor) {
     Behavior actual = getBehavior(suspect, actor);
     return references.stream()
         .filter(run -> run.actorOrder().equals(List.of(actor)))

@@ -83,9 +83,10 @@ final class LostUpdateRule implements HarmRule {
 
   private static Stream<Overwrite> streamOverwritesBy(
       MaskedRun run, StaleRead stale, StepAccess write) {
-    return run.streamWrites(stale.getWriter())
-        .filter(lost -> lost.index() > stale.read().index() && lost.index() < write.index())
-        .filter(lost -> lost.overlaps(write))
+    return StepAccess.selectLoopEnds(
+            run.streamWrites(stale.getWriter())
+                .filter(lost -> lost.index() > stale.read().index() && lost.index() < write.index())
+                .filter(lost -> lost.overlaps(write)))
         .map(lost -> new Overwrite(stale, lost, write));
   }
 

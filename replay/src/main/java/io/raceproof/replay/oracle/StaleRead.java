@@ -1,6 +1,7 @@
 package io.raceproof.replay.oracle;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -11,14 +12,36 @@ import java.util.stream.Stream;
 record StaleRead(StepAccess read, StepAccess write) {
   /**
    * Lists the stale reads of {@code run}. A read that its actor repeats after the write is a retry,
-   * and not stale.
+   * and not stale. Of the writes that one loop makes, only the first and the last are paired with a
+   * read.
    */
   static List<StaleRead> listAll(MaskedRun run) {
     return run.streamAccesses()
         .filter(read -> read.getType().isRead() && read.getEvent().messages().isEmpty())
-        .flatMap(read -> streamInvalidations(run, read))
-        .filter(stale -> !stale.isRetried(run) && stale.isActedOn(run))
+        .flatMap(read -> streamUnnoticed(run, read))
         .toList();
+  }
+
+  private static Stream<StaleRead> streamUnnoticed(MaskedRun run, StepAccess read) {
+    int lastReadIndex =
+        run.streamAccesses()
+            .filter(again -> again.getType().isRead() && again.repeats(read))
+            .mapToInt(StepAccess::index)
+            .max()
+            .orElseThrow();
+    int lastActionIndex =
+        IntStream.concat(
+                run.streamWrites(read.getActor()).mapToInt(StepAccess::index),
+                run.outsideCalls().stream()
+                    .filter(call -> call.step().actorIndex() == read.getActor())
+                    .mapToInt(OutsideCall::index))
+            .max()
+            .orElse(-1);
+    return StepAccess.selectLoopEnds(
+            streamInvalidations(run, read)
+                .map(StaleRead::write)
+                .filter(write -> write.index() >= lastReadIndex && write.index() < lastActionIndex))
+        .map(write -> new StaleRead(read, write));
   }
 
   /** Pairs {@code read} with each later write to its resource by another actor. */
@@ -39,20 +62,7 @@ record StaleRead(StepAccess read, StepAccess write) {
 
   /** Returns the reader's writes after its value became stale. */
   Stream<StepAccess> streamLaterWrites(MaskedRun run) {
-    return run.streamWrites(getReader()).filter(later -> later.index() > write.index());
-  }
-
-  private boolean isRetried(MaskedRun run) {
-    return run.streamAccesses()
-        .filter(again -> again.index() > write.index())
-        .anyMatch(again -> again.getType().isRead() && again.repeats(read));
-  }
-
-  /** Whether the reader wrote or called a third party after its value became stale. */
-  private boolean isActedOn(MaskedRun run) {
-    return streamLaterWrites(run).findAny().isPresent()
-        || run.outsideCalls().stream()
-            .anyMatch(
-                call -> call.step().actorIndex() == getReader() && call.index() > write.index());
+    return StepAccess.selectLoopEnds(
+        run.streamWrites(getReader()).filter(later -> later.index() > write.index()));
   }
 }

@@ -9,7 +9,11 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One access of a run, with its step and the step's index. */
 record StepAccess(int index, RunStep step, Access access) {
@@ -25,6 +29,26 @@ record StepAccess(int index, RunStep step, Access access) {
       }
     }
     return accesses;
+  }
+
+  /** Keeps the first and the last of the {@code accesses} that one line makes to one resource. */
+  static Stream<StepAccess> selectLoopEnds(Stream<StepAccess> accesses) {
+    record Loop(int actor, Site site, Resource resource, AccessType type) {}
+    return accesses
+        .collect(
+            Collectors.groupingBy(
+                each ->
+                    new Loop(each.getActor(), each.getSite(), each.getResource(), each.getType()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(
+            loop ->
+                loop.size() == 1
+                    ? loop.stream()
+                    : Stream.of(loop.get(0), loop.get(loop.size() - 1)))
+        .sorted(Comparator.comparingInt(StepAccess::index));
   }
 
   int getActor() {

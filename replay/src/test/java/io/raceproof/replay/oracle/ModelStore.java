@@ -34,11 +34,12 @@ final class ModelStore {
         : strings.get(name);
   }
 
-  /** Stores {@code value}, or deletes the whole key if it is null. */
+  /** Stores {@code value}, or deletes the key or field if it is null. */
   void putValue(String name, String value) {
     Resource resource = toResource(name);
     if (value == null) {
       List.of(strings, hashes, lists).forEach(map -> map.remove(name));
+      hashes.getOrDefault(resource.key(), new TreeMap<>()).remove(resource.field());
     } else if (resource.field().isEmpty()) {
       strings.put(name, value);
     } else {
