@@ -45,3 +45,33 @@ Of the first 1,500 histories, 8 failed after the ledger fix in log-and-sharding.
 The checker then also required a candidate for every race acknowledged within the horizon, late or not. Seeds 0 to 9,999
 passed at commit 3b5217a, in 10 minutes on 6 threads. With fsync, the second copy or the defects in coverage replies removed,
 it fails, and `SimulationTest` asserts that.
+
+## A few failing emitters among thousands
+
+On 1,000 machines no bug was reported. `LargeFleetTest` cuts off or flaps 18 of 300 emitters as traffic begins, and gave 0 complete
+races of 32. Whether the real run had this cause or a failed link between collectors is unknown; both are fixed.
+
+| Cause | Options | Chosen |
+|---|---|---|
+| A service without known patterns affected all, for as long as it was silent | Affect none, which ignores a service cut off just before its first access; keep all, which lets one idle container block every report | 100 events without an access mark a service as stateless. Otherwise all patterns are affected for 60 s, and after that the emitter is like one that never registered |
+| Compaction merged different emitters' defects into one for all patterns | No compaction, at an estimated 14 MB/s per collector under sampling | Merge only equal causes and windows, keeping every pattern and emitter id |
+| A signature that merges patterns was affected by any defect | | Its traces give the actual patterns |
+| A request still running at the deadline became partial if any emitter was silent | Wait a horizon, which holds an assembly slot | Retry with backoff |
+
+All 32 races are now complete, with 2,500 emitters too. The changes were not measured separately.
+
+## Incomplete is not final
+
+Timely candidates stayed incomplete after a stale disk and a pause. The guess was a lookup that was not repeated. In fact the paused
+collector held the only copies and left the map, the batches counted as missing, and an accepted offer removed the witness. A new
+simulated fault, an empty disk with a paused peer, failed 3 of 200 histories. Witnesses are now kept until their evidence arrives.
+
+A gap used to decide a window at once, before a withheld batch had reached its deadline, so reasons omitted that batch. The verdict now
+waits for all relevant defects.
+
+## Review of the checker's exemption
+
+An access in flight holds only its own key open, so exempting other keys is right. But the exemption was wider than that: it matched
+any access of that emitter to that key, even an earlier read, and any seal, however late. It now requires a timely seal that lists
+an access with that start or an earlier one. The checker also compares key patterns now, which changes nothing for the random
+histories, as they use one pattern.

@@ -89,3 +89,20 @@ the committed test's seed, at 82%, passes a bound that three others miss.
 A restarted collector does not know who holds its other copies, so it copies its log again when a peer leaves. After 11 power
 losses in 5 minutes, 80 MB of batches occupied 1.9 GB. A collector now confirms a copy that it already has without writing it,
 which bounds the log at one copy per collector. The network still carries them.
+
+## Analysis during a replay
+
+Every map change paused all analysis for 10 to 20 s, because new batches queued behind the whole log.
+
+| Option | Result |
+|---|---|
+| Keep receipts across epochs | Rejected. When the only holder of a batch has left, an old receipt would vouch for events that no lookup can find |
+| Replay only the horizon | Rejected. It saves at most 40%, and an access may arrive a whole retention late and needs its partners |
+| A second pipeline for old batches | Chosen. Runs of receipts can start anywhere, so current windows complete while older ones stay open. Only new shards wait |
+
+`MembershipChangeTest` stalls the replay for 20 s and gets candidates from the unmoved partitions within 4 s. The first version made
+things worse on real machines: with 2,500 emitters a 2 MiB round held thousands of batches, the survivors refused new ones for the
+22 s of the replay, and the fleet sampled out 13 s. Rounds now have at most 1,024 batches, and replay and repair yield to a busy cluster.
+
+A failed link between two collectors changed no map, since both kept their heartbeats, and stopped all analysis. Expelling one end
+would cost a replay and needs a rule for which. Relaying through a third collector needs neither.

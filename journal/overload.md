@@ -1,0 +1,59 @@
+# Overload
+
+## Problem
+
+At ten times the disks' capacity, real collectors acknowledged 71% of it against a target of 80%. The simulation's test passed on its
+one seed and failed on 3 of 7. A harder case, three times the capacity of 128 KiB/s disks, had been dropped before it was committed.
+The earlier steps are in log-and-sharding.md.
+
+## Method
+
+Comparing bytes written with bytes acknowledged separates idle disks from duplicate writes. A per-second trace of each emitter's batch
+age then showed the causes. Figures are ranges over 5 to 8 simulated minutes, and the steps are cumulative.
+
+| Step | 10x, 1 MiB/s | 3x, 128 KiB/s |
+|---|---|---|
+| Before. Disks wrote 69 to 92% in both cases | 76 to 88% | 38 to 42% |
+| Oldest batch first, short slices, a burst allowance that shrinks on slow disks | 80 to 92% | 37 to 45% |
+| Longer failover and copy timeouts under overload; each copy to the peer with the fewest pending bytes; old traffic counts as overload | 92 to 96% | 77 to 91% |
+| The pause ends when each emitter has sent a current batch | 91 to 95% | 75 to 85% |
+
+The slow disks had spent half their bandwidth on resends. They had also never sampled: failovers replaced refusals, and the fleet
+settled with every batch 15 s old, just late enough to be ignored as a signal. The last step costs throughput, but before it a half
+second without arrivals ended a pause with 10 s of backlog left.
+
+One bug made the first window of a slice incomplete at any load. An event that started in the pause and ended after it was sampled
+out, and its gap reached into the slice.
+
+## What each mechanism gains
+
+Each row removes one mechanism from a build that had all. Means of 12 seeds: acknowledged share, and complete seconds per minute.
+
+| Build | 10x | 6x | 3x on slow disks | Decision |
+|---|---|---|---|---|
+| All | 89%, 0.7 | 87%, 2.1 | 81%, 5.9 | |
+| No priority by age | 93%, 0 | 89%, 1.2 | 80%, 4.8 | Kept |
+| Priority within a collector only, not across them | 93%, 0.2 | 90%, 2.2 | 81%, 5.3 | Cluster-wide priority removed |
+| The pause does not wait for late batches | 91%, 0.6 | 91%, 3.1 | 85%, 7.8 | Waiting removed |
+| Slices of at least 10 s | 89%, 0.5 | 89%, 2.1 | 84%, 6.5 | Short slices kept |
+
+Short slices did not raise the means. They were kept because 4 of 24 histories at 6x and 3x failed without them, against 1 with them.
+That is weak evidence; the reasoning is that events recorded past the point of being timely only lengthen the next pause. Holding a
+refused batch's priority for 0.7 or 1.5 s instead of 0.15 s cost about 8 and 10 points at 2x.
+
+A wrong goal: complete candidates at a uniform 10x on every seed. Sealing one window takes 1.25 s of traffic, which at 90% efficiency
+arrives after 14 of the 16 s allowed. About half of the seeds manage it, and no ordering fixed the rest. The test requires them up to 6x.
+
+## A saturated CPU
+
+On 32 saturated collectors, acknowledgements had taken 50 s and no conflict was found. That generator ignores sampling, so the run says
+little about real emitters. The simulation now charges CPU time for each batch: 20% to read it, even if it is refused, and 80% for its
+copy. Throughput at 3x was 30%, because waiting for the thread looked like a slow disk, and the thread then spent its time reading
+refused batches. Exempting the measured tick delay from the queue's limits, and adding it to the retry delay and the sampling lease, gave 63%.
+
+With the whole cost charged for reading, it is only 23%. Curing that needs a limit on socket reads, which is not built.
+
+## Result
+
+Real processes acknowledged 93% at 10x, in one run with no violation. `OverloadTest` requires 80% on the 1 MiB/s disks, as before. Its
+bounds for the two new cases, 70% on slow disks and 55% on a saturated CPU, were set after measuring, and guard against regressions only.
