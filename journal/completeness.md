@@ -69,6 +69,11 @@ simulated fault, an empty disk with a paused peer, failed 3 of 200 histories. Wi
 A gap used to decide a window at once, before a withheld batch had reached its deadline, so reasons omitted that batch. The verdict now
 waits for all relevant defects.
 
+Discarding old witnesses with a missing batch was also wrong whenever analysis lagged by over 75 s, as the fault test showed on starved
+CPUs. In simulation, after a long controller outage and a restart in which two collectors came 30 s late, all 30 races were lost. The
+rule now applies only near what some collector has really deleted, and kept witnesses retain the log for 60 s. A holder that returns
+later than that may find its batches' partners deleted.
+
 ## Review of the checker's exemption
 
 An access in flight holds only its own key open, so exempting other keys is right. But the exemption was wider than that: it matched

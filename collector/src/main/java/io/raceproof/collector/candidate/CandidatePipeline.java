@@ -36,6 +36,7 @@ public final class CandidatePipeline {
   private static final int MAX_OFFER_COUNT = 256;
   private static final int MAX_ASSEMBLY_COUNT = 256;
   private static final long RETRY_MICROS = 1_000_000;
+  private static final long MAX_RETRY_MICROS = 15_000_000;
 
   /**
    * Repeated offers are batched for this long, because each request costs the leader more than an
@@ -79,10 +80,7 @@ public final class CandidatePipeline {
   /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
   public long getEarliestAwaitedMicros() {
     long now = getNowMicros();
-    return queues.values().stream()
-        .filter(queue -> queue.isDue(now))
-        .mapToLong(WitnessQueue::getEarliestAwaitedMicros)
-        .reduce(assembler.getEarliestMicros(), Math::min);
+    return getEarliestMicros(queue -> queue.isDue(now));
   }
 
   /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
@@ -103,8 +101,11 @@ public final class CandidatePipeline {
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
   }
 
-  /** Offers and assembles whatever the current windows allow. */
-  public void advanceWitnesses() {
+  /**
+   * Offers and assembles whatever the current windows allow. Retention explains missing batches
+   * only near {@code deletedThroughMicros}.
+   */
+  public void advanceWitnesses(long deletedThroughMicros) {
     assembler.startLookups();
     int capacity = Math.min(MAX_OFFER_COUNT, MAX_ASSEMBLY_COUNT - assembler.getJobCount());
     if (offering || capacity <= 0) {
@@ -113,8 +114,11 @@ public final class CandidatePipeline {
     long now = getNowMicros();
     WindowView view = views.get();
     long edgeMicros =
-        platform.scheduler().getWallMicros()
-            - TimeUnit.MICROSECONDS.convert(settings.horizon().plus(settings.windowDeadline()));
+        Math.min(
+            deletedThroughMicros + TimeUnit.MICROSECONDS.convert(settings.horizon()),
+            platform.scheduler().getWallMicros()
+                - TimeUnit.MICROSECONDS.convert(
+                    settings.horizon().plus(settings.windowDeadline())));
     Map<Long, WindowView> viewsByPattern = new HashMap<>();
     List<WitnessOffer> dueOffers = new ArrayList<>();
     queues.forEach(
@@ -174,7 +178,9 @@ public final class CandidatePipeline {
     if (offer.complete()) {
       queue.retryBy(getNowMicros() + RETRY_MICROS);
       // Only a lookup shows whether its traces have become whole, so the attempts back off.
-      delayMicros += (platform.scheduler().getWallMicros() - witness.endMicros()) / 4;
+      delayMicros +=
+          Math.min(
+              MAX_RETRY_MICROS, (platform.scheduler().getWallMicros() - witness.endMicros()) / 4);
     }
     if (!missingEvidence.stream()
         .map(MissingEvidence::cause)

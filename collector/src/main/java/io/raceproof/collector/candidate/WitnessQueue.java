@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class WitnessQueue {
 
   /**
    * Witnesses of incomplete candidates whose evidence may still arrive, with the monotonic time of
-   * their next attempt. They do not pin the log.
+   * their next attempt.
    */
   private final Map<Witness, Long> retries = new LinkedHashMap<>();
 
@@ -90,13 +91,10 @@ final class WitnessQueue {
   }
 
   long getEarliestStartMicros() {
-    return witnesses.stream().mapToLong(Witness::startMicros).min().orElse(Long.MAX_VALUE);
-  }
-
-  long getEarliestAwaitedMicros() {
-    return retries.keySet().stream()
+    return Stream.concat(witnesses.stream(), retries.keySet().stream())
         .mapToLong(Witness::startMicros)
-        .reduce(getEarliestStartMicros(), Math::min);
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns an offer of the newest complete witness, or else of an incomplete one, or null. */
@@ -123,8 +121,9 @@ final class WitnessQueue {
   }
 
   void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
-    firstOfferMicros =
-        decision.retained() ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros);
+    // A witness that is retried already has its finding.
+    boolean retained = decision.retained() && !retries.containsKey(offer.witness());
+    firstOfferMicros = retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros);
     occurrenceCount -= offer.occurrenceCount();
     long retryMicros =
         monotonicMicros
@@ -147,6 +146,10 @@ final class WitnessQueue {
       retries.remove(retries.keySet().iterator().next());
     }
     retries.put(witness, monotonicMicros);
+    if (witnesses.isEmpty()) {
+      // The queue may be new, and a retry alone must not pin the log without a limit.
+      firstOfferMicros = Math.min(firstOfferMicros, monotonicMicros);
+    }
   }
 
   /** Shortens the backoff of an offer whose candidate turned out to be incomplete. */
@@ -171,8 +174,8 @@ final class WitnessQueue {
   }
 
   void removeWitnessesBefore(long micros, long monotonicMicros) {
-    retries.keySet().removeIf(witness -> witness.startMicros() < micros);
     if (!isRecentlyOffered(monotonicMicros)) {
+      retries.keySet().removeIf(witness -> witness.startMicros() < micros);
       witnesses.removeIf(witness -> witness.startMicros() < micros);
     }
   }

@@ -60,6 +60,7 @@ public final class BatchLog {
   private long storedBytes;
   private long writtenBytes;
   private long freeBytes;
+  private long deletedThroughMicros;
 
   /**
    * Opens the log and indexes every intact record. Those count as owned: their partners are
@@ -73,6 +74,13 @@ public final class BatchLog {
     this.freeBytes = disk.getFreeBytes();
     for (long segmentId : disk.listSegments()) {
       recoverSegment(segmentId);
+    }
+    if (segments.size() < nextSegmentId) {
+      deletedThroughMicros =
+          listEntries(entry -> true).stream()
+              .mapToLong(LogEntry::getReceivedMicros)
+              .min()
+              .orElse(0);
     }
   }
 
@@ -147,6 +155,7 @@ public final class BatchLog {
         entriesById.remove(entry.getBatchId(), entry);
       }
       storedBytes -= segment.length;
+      deletedThroughMicros = Math.max(deletedThroughMicros, segment.lastReceivedMicros);
     }
     writer.submitTask(
         () -> {
@@ -157,6 +166,14 @@ public final class BatchLog {
         },
         bytes -> freeBytes = bytes,
         failure -> LOGGER.warn("Deleting expired segments failed: {}", failure.toString()));
+  }
+
+  /**
+   * Returns the receive time of the newest deleted batch, or 0. A restart estimates it by the
+   * oldest retained one.
+   */
+  public long getDeletedThroughMicros() {
+    return deletedThroughMicros;
   }
 
   public boolean isFull() {

@@ -63,7 +63,9 @@ public final class CollectorNode {
   private final LookupServer lookupServer;
   private final CandidatePipeline candidates;
   private final ControllerLink controller;
-  private final long startedMicros;
+
+  /** When this process first saw the end of a replay. */
+  private long recoveredMicros = Long.MAX_VALUE;
 
   /** Recovers the log, which blocks. Nothing else happens before {@link #startTimers}. */
   public CollectorNode(
@@ -72,7 +74,7 @@ public final class CollectorNode {
     this.settings = settings;
     scheduler = new ClusterClock(system.scheduler());
     Platform platform = system.withScheduler(scheduler);
-    startedMicros = scheduler.getMonotonicMicros();
+
     router = new RelayRouter(self, network, scheduler, this::dispatchMessage);
     peers = new Peers(self, router, scheduler);
     log = new BatchLog(platform, settings.maxLogBytes());
@@ -180,7 +182,7 @@ public final class CollectorNode {
     admission.updateLoad(shuffler.measureLagMicros());
     ingestor.announceSampling();
     shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
-    candidates.advanceWitnesses();
+    candidates.advanceWitnesses(peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
     // A witness's related traces may be a horizon older.
     windows.pollCoverageIfDue(
@@ -214,6 +216,7 @@ public final class CollectorNode {
               replayedMicros,
               sealedMicros,
               neededMicros,
+              log.getDeletedThroughMicros(),
               formerWatermark.getBoundMicros(),
               repairing,
               load,
@@ -236,7 +239,11 @@ public final class CollectorNode {
             + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
     // After a restart, peers that are still starting may hold the other half of a race.
-    boolean recovering = scheduler.getMonotonicMicros() - startedMicros < recoveryMicros;
+    long now = scheduler.getMonotonicMicros();
+    if (!peers.isReplaying()) {
+      recoveredMicros = Math.min(recoveredMicros, now);
+    }
+    boolean recovering = now - recoveryMicros < recoveredMicros;
     log.deleteBefore(recovering ? 0 : retainedMicros);
   }
 

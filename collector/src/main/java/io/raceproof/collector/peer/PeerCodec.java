@@ -178,6 +178,7 @@ public final class PeerCodec {
     writer.writeLong(progress.replayedMicros());
     writer.writeLong(progress.sealedMicros());
     writer.writeLong(progress.neededMicros());
+    writer.writeLong(progress.deletedThroughMicros());
     writer.writeLong(progress.formerWatermarkMicros());
     writer.writeBoolean(progress.repairing());
     PeerMessage.Load load = progress.load();
@@ -196,6 +197,7 @@ public final class PeerCodec {
   private static PeerMessage.Progress readProgress(ByteReader reader) {
     return new PeerMessage.Progress(
         reader.readVarLong(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

@@ -62,6 +62,7 @@ public sealed interface PeerMessage {
    *     reached, or {@link Long#MAX_VALUE} once it has ended
    * @param sealedMicros the aggregated seal of the sender's emitters, without the silent ones
    * @param neededMicros the earliest time that the sender's shards or candidates have not passed
+   * @param deletedThroughMicros the receive time of the newest batch that the sender has deleted
    * @param formerWatermarkMicros an upper bound on all watermarks of earlier epochs
    * @param repairing whether the sender owns a batch that has lost its second copy
    */
@@ -71,6 +72,7 @@ public sealed interface PeerMessage {
       long replayedMicros,
       long sealedMicros,
       long neededMicros,
+      long deletedThroughMicros,
       long formerWatermarkMicros,
       boolean repairing,
       Load load,

@@ -153,4 +153,9 @@ public final class Peers {
     Report report = reports.get(member.incarnation());
     return report == null ? 0 : report.progress.load().writeDelayMicros();
   }
+
+  /** Returns the maximum of {@code field} over the collectors that have reported, or 0. */
+  public long getMaximum(ToLongFunction<PeerMessage.Progress> field) {
+    return reports.values().stream().map(Report::progress).mapToLong(field).max().orElse(0);
+  }
 }

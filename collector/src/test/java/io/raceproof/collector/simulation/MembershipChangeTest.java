@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.cluster.ClusterMap;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -55,5 +56,26 @@ class MembershipChangeTest {
 
     assertThat(cluster.history.listCompleteKeyHashes()).containsAll(unmovedKeyHashes);
     cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+  }
+
+  @Test
+  void completesOldRacesWhoseBatchesRejoinAfterTheOthers() {
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    for (int count = 0; count < 30; count++) {
+      simulation.workload.startRace();
+      cluster.queue.runFor(SECOND / 3);
+    }
+    cluster.queue.runFor(3 * SimulatedCluster.SETTINGS.getRetentionMicros());
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    endOutage.run();
+
+    cluster.collectors.stream().skip(2).forEach(SimulatedCollector::startProcess);
+    cluster.queue.runFor(30 * SECOND);
+    cluster.collectors.stream().limit(2).forEach(SimulatedCollector::startProcess);
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.history.listCompleteKeyHashes())
+        .containsAll(simulation.workload.races.stream().map(Workload.Race::keyHash).toList());
   }
 }
