@@ -71,3 +71,10 @@ What the tests found:
 - A `RENAME`'s destination was not seen as written, so later reads of it leaked into its seed. Renaming a key to itself then lost its type.
 - A `TTL` after a `DEL` was taken as the initial time to live.
 - List pushes carried no type, so a list known only by its length was seeded as a string. The property missed this, because the resulting error counted as an unknown read; an example test caught it.
+
+## Key listings and times to live
+
+Two known bugs were missed: a device limit checked with `KEYS`, and parking time added to a `TTL`. The first had no conflicting
+accesses, because each request writes its own key. Telling every writer about every pattern needs fleet-wide state, so only a
+task that has itself listed a pattern writes it. The second ended in an equal state, because outcomes had no times to live.
+Comparing all of them would report jittered cache lifetimes, so one counts only if the serial runs show it accumulating.

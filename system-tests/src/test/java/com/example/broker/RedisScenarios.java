@@ -9,24 +9,52 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisPubSub;
 
 /**
- * An order is announced before it is stored, or in the twins after, to a consumer that invoices it.
- * Arguments: the ports of Redis and of the service.
+ * Races through Redis consumers, key listings and times to live. Arguments: the ports of Redis and
+ * of the service.
  */
 public record RedisScenarios(int redisPort) {
-  public static final List<String> BUGS = List.of("job", "jedis", "lettuce");
-  public static final List<String> TWINS = List.of("job-fixed", "jedis-fixed", "lettuce-fixed");
+  public static final List<String> BUGS = List.of("job", "jedis", "lettuce", "listing", "ttl");
+  public static final List<String> TWINS =
+      List.of("job-fixed", "jedis-fixed", "lettuce-fixed", "listing-unused", "ttl-floor");
+
+  private static final long OVERLAP_MILLIS = 100;
 
   public static void main(String[] arguments) throws IOException {
     RedisScenarios scenarios = new RedisScenarios(Integer.parseInt(arguments[0]));
     scenarios.startConsumers();
-    ScenarioServer.startServer(Integer.parseInt(arguments[1]), scenarios::placeOrder);
+    ScenarioServer.startServer(Integer.parseInt(arguments[1]), scenarios::runScenario);
   }
 
+  private void runScenario(String scenario, String key) throws InterruptedException {
+    try (Jedis redis = openConnection()) {
+      switch (scenario) {
+        case "listing", "listing-unused" -> {
+          boolean first = redis.keys(key + ":*").isEmpty();
+          Thread.sleep(OVERLAP_MILLIS);
+          if (first || scenario.equals("listing-unused")) {
+            redis.set(key + ":" + UUID.randomUUID(), "playing");
+            redis.incrBy(key + "-fees", 170);
+          }
+        }
+        case "ttl", "ttl-floor" -> {
+          long seconds = Math.max(0, redis.ttl(key));
+          Thread.sleep(OVERLAP_MILLIS);
+          long floor = ThreadLocalRandom.current().nextLong(600, 6000);
+          redis.setex(
+              key, scenario.equals("ttl") ? seconds + 3600 : Math.max(seconds, floor), "paid");
+        }
+        default -> placeOrder(scenario, key);
+      }
+    }
+  }
+
+  /** Announces an order before storing it, or in the twins after. */
   private void placeOrder(String scenario, String key) {
     String order = key + ":" + UUID.randomUUID();
     String consumer = scenario.split("-", 2)[0];

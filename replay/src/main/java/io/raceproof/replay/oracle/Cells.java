@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,9 +24,14 @@ final class Cells {
   private final Map<Cell, String> values = new LinkedHashMap<>();
   private final ValueMask mask;
 
-  Cells(StoreState state, List<OutsideCall> effects, ValueMask mask) {
+  /** The time to live of each of {@code ttlKeys} is a cell too. */
+  Cells(StoreState state, List<OutsideCall> effects, ValueMask mask, Set<Resource> ttlKeys) {
     this.mask = mask;
     for (StoreState.Entry entry : state.entries()) {
+      if (ttlKeys.contains(entry.key())) {
+        Resource ttl = new Resource(entry.key().store(), entry.key().key(), "(seconds to live)");
+        addLeaf(mask.maskResource(ttl), "", Long.toString(entry.ttlMillis() / 1000));
+      }
       for (StoredValue.Element element : entry.value().elements()) {
         Resource resource =
             mask.maskResource(

@@ -132,7 +132,7 @@ final class LastQuantityRule implements HarmRule {
           new StoredValue(
               entry.value().shape(),
               entry.value().elements().stream().map(this::replaceInElement).toList()),
-          entry.expiring());
+          entry.ttlMillis());
     }
 
     private StoredValue.Element replaceInElement(StoredValue.Element element) {

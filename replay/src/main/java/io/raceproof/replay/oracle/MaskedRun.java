@@ -25,7 +25,7 @@ final class MaskedRun {
   private final List<OutsideCall> outsideCalls;
   private final Cells cells;
 
-  MaskedRun(Run run, ValueMask mask, Declarations declarations) {
+  MaskedRun(Run run, ValueMask mask, Declarations declarations, Set<Resource> ttlKeys) {
     this.run = run;
     this.mask = mask;
     accesses = StepAccess.listAll(run);
@@ -36,7 +36,8 @@ final class MaskedRun {
             OutsideCall.selectAccepted(outsideCalls).stream()
                 .filter(OutsideCall::isDeclaredEffect)
                 .toList(),
-            mask);
+            mask,
+            ttlKeys);
   }
 
   /** Returns a function that masks any of {@code runs}, so that their outcomes are comparable. */
@@ -44,11 +45,13 @@ final class MaskedRun {
       List<Run> runs, Inputs inputs, Declarations declarations, NoiseMask noise) {
     long clockSeconds = findClockSeconds(runs);
     IdSequences sequences = new IdSequences(runs, inputs);
+    Set<Resource> ttlKeys = AccumulatedTtls.findKeys(runs);
     return run ->
         new MaskedRun(
             run,
             new ValueMask(run, inputs, clockSeconds, sequences.findAllocatedIds(run), noise),
-            declarations);
+            declarations,
+            ttlKeys);
   }
 
   /** Returns the time that the services saw, which in a replay is the time of the recording. */

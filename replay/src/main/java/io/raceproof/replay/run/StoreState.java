@@ -14,10 +14,14 @@ public record StoreState(List<Entry> entries) {
         .findFirst();
   }
 
-  /** One key, with an empty field, its value, and whether it has a time to live. */
-  public record Entry(Resource key, StoredValue value, boolean expiring) {
+  /** One key, with an empty field, its value, and its time to live or else 0. */
+  public record Entry(Resource key, StoredValue value, long ttlMillis) {
+    public boolean expiring() {
+      return ttlMillis > 0;
+    }
+
     public Entry(Resource key, StoredValue value) {
-      this(key, value, false);
+      this(key, value, 0);
     }
   }
 }

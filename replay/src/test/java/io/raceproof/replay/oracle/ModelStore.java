@@ -59,7 +59,7 @@ final class ModelStore {
                 new StoreState.Entry(
                     toResource(key),
                     StoredValue.ofScalar(Bytes.ofUtf8(value)),
-                    key.startsWith("expiring:"))));
+                    key.startsWith("expiring:") ? 60_000 : 0)));
     hashes.forEach(
         (key, fields) ->
             entries.add(

@@ -9,6 +9,7 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
@@ -38,6 +39,7 @@ final class CommandCall implements RedisCall, ContentSource {
   private final RedisRequest request;
   private final Command step;
   private final @Nullable RedisCommand probe;
+  private final @Nullable Bytes listedPattern;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
   private @Nullable RedisValue reply;
   private Completion completion = Completion.PENDING;
@@ -52,6 +54,7 @@ final class CommandCall implements RedisCall, ContentSource {
     this.endpoint = endpoint;
     this.request = request;
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
+    listedPattern = KeyListings.trackPattern(task, command);
     Site site =
         knownSite != null
             ? knownSite
@@ -89,8 +92,7 @@ final class CommandCall implements RedisCall, ContentSource {
     }
     return step.gate(
         endpoint.createOperation(request.toBytes(), Completion.PENDING),
-        RedisClassifier.listAccesses(
-            endpoint.store(), request, RedisClassifier.findEffects(request, null)));
+        listAccesses(request, RedisClassifier.findEffects(request, null), listedPattern));
   }
 
   @Override
@@ -146,7 +148,10 @@ final class CommandCall implements RedisCall, ContentSource {
             response,
             completion,
             hints),
-        RedisClassifier.listAccesses(endpoint.store(), redactedRequest, effects),
+        listAccesses(
+            redactedRequest,
+            effects,
+            listedPattern == null ? null : redaction.redactBytes(null, listedPattern)),
         RedisClassifier.listMessageLinks(effects));
   }
 
@@ -159,6 +164,15 @@ final class CommandCall implements RedisCall, ContentSource {
       }
     }
     return total;
+  }
+
+  private List<Access> listAccesses(
+      RedisRequest recorded, List<KeyEffect> effects, @Nullable Bytes pattern) {
+    List<Access> accesses = RedisClassifier.listAccesses(endpoint.store(), recorded, effects);
+    return pattern == null
+        ? accesses
+        : KeyListings.addAccesses(
+            RedisClassifier.createResource(endpoint.store(), pattern), recorded, accesses);
   }
 
   private void endCall(Completion outcome) {

@@ -181,9 +181,7 @@ final class RedisStore implements PrivateStore {
       if (!value.elements().isEmpty() && !RedissonCommands.isAuxiliaryKey(key.name().toUtf8())) {
         entries.add(
             new StoreState.Entry(
-                getResource(key),
-                locks.maskHolder(key, value),
-                server.executeOnKey("PTTL", key).asLong() > 0));
+                getResource(key), locks.maskHolder(key, value), readFrozenTtl(key)));
       }
     }
     return entries;
@@ -197,6 +195,17 @@ final class RedisStore implements PrivateStore {
             key, new KeyContent(KeyContent.readFrom(server, key).type(), entry.value().elements()));
       }
     }
+  }
+
+  private long readFrozenTtl(DatabaseKey key) throws IOException {
+    return server.executeOnKey("PTTL", key).asLong() <= 0
+        ? 0
+        : Math.max(
+            1,
+            server
+                .executeCommand(
+                    key.database(), rewriter.applyFrozenClock(RedisCommand.of("PTTL", key.name())))
+                .asLong());
   }
 
   @Override

@@ -3,8 +3,8 @@ package io.raceproof.system.library;
 import com.example.broker.RedisScenarios;
 import java.util.List;
 
-class RedisConsumerReplayIT extends ScenarioContract {
-  RedisConsumerReplayIT() {
+class RedisReplayIT extends ScenarioContract {
+  RedisReplayIT() {
     super(RedisScenarios.BUGS, RedisScenarios.TWINS);
   }
 
