@@ -14,6 +14,7 @@ import io.raceproof.protocol.codec.Hashing;
  */
 final class AccessLinker {
   private static final int MAX_WALK_COUNT = 16;
+  private static final long MAX_WALK_MICROS = 1_000_000;
 
   /** The entries whose cache misses overlap. */
   private static final int GROUP_SIZE = 256;
@@ -95,12 +96,15 @@ final class AccessLinker {
   private long findPreviousInTrace(long index, long previousIndex) {
     long traceId = log.getTraceId(index);
     long traceStartMicros = log.getTraceStartMicros(index);
+    // The walk of a late access would pass every newer entry, at a cache miss each.
+    int maxWalkCount =
+        log.reachesTime(previousIndex, traceStartMicros + MAX_WALK_MICROS) ? 1 : MAX_WALK_COUNT;
     long olderIndex = previousIndex;
     for (int count = 0; log.reachesTime(olderIndex, traceStartMicros); count++) {
       if (log.getTraceId(olderIndex) == traceId) {
         return olderIndex;
       }
-      if (count == MAX_WALK_COUNT) {
+      if (count == maxWalkCount) {
         log.markKeyEntries(
             previousIndex,
             Mark.INDEXED_BY_TRACE,

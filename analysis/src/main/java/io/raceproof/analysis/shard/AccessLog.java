@@ -61,12 +61,13 @@ final class AccessLog {
   private static final int FLAG_MASK = 7;
   private static final int ENTRY_BYTES =
       PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
-  private static final int MAX_FREE_CHUNK_COUNT = 256;
+  private static final int MAX_FREE_CHUNK_COUNT = 96;
 
   private static final class Chunk {
     final PackedAccesses accesses = new PackedAccesses(CHUNK_ENTRY_COUNT);
     final int[] links = new int[CHUNK_ENTRY_COUNT * INTS_PER_ENTRY];
     long maxEndMicros = Long.MIN_VALUE;
+    long arrivalMicros;
   }
 
   /** A ring whose length is a power of two. */
@@ -260,6 +261,20 @@ final class AccessLog {
   /** Returns the latest end time in the first chunk. */
   long getFirstChunkEndMicros() {
     return getChunk(firstIndex).maxEndMicros;
+  }
+
+  /** Records that the entries from {@code fromIndex} on arrived at the watermark {@code micros}. */
+  void setArrivalMicros(long fromIndex, long micros) {
+    for (long index = fromIndex - getSlot(fromIndex);
+        index < nextIndex;
+        index += CHUNK_ENTRY_COUNT) {
+      getChunk(index).arrivalMicros = micros;
+    }
+  }
+
+  /** Returns the time from which the first chunk's retention counts. */
+  long getFirstChunkArrivalMicros() {
+    return Math.max(getChunk(firstIndex).arrivalMicros, getFirstChunkEndMicros());
   }
 
   /** Removes the first chunk, which must be full. */

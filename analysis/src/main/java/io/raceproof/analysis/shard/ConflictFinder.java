@@ -19,8 +19,8 @@ final class ConflictFinder {
   static final long DETACHED_DELAY_MICROS = 2_000_000;
 
   private static final int MAX_VARIANT_COUNT = 256;
-  private static final int SKIP_BUDGET_PER_ACCESS = 32;
-  private static final int MAX_SKIP_BUDGET = 1 << 21;
+  private static final int SKIP_BUDGET_PER_PAIRING = 32;
+  private static final int MAX_SKIP_BUDGET = 1 << 20;
   private static final int MAX_WALK_COUNT = 16;
   private static final int PATTERN_SLOT_COUNT = 4096;
   private static final int PARTICIPANT_CACHE_SIZE = 256;
@@ -68,7 +68,7 @@ final class ConflictFinder {
   /** Reports the conflicts of the access at {@code cursor} with those passed before it. */
   void findConflicts(ParticipantCursor cursor) {
     long index = cursor.getIndex();
-    skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_ACCESS);
+
     SiteOperation operation = log.getOperation(index);
     if (operation.isDetached()) {
       int slot = getPatternSlot(operation);
@@ -111,6 +111,7 @@ final class ConflictFinder {
   }
 
   private void pairAccess(ParticipantCursor cursor) {
+    skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_PAIRING);
     Participant current = cursor.toParticipant();
     AccessRecord access = current.access();
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;

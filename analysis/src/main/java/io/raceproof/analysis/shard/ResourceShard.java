@@ -28,7 +28,7 @@ public final class ResourceShard {
 
   private final long horizonMicros;
   private final long retentionMicros;
-  private final long memoryBytes;
+
   private final WitnessListener listener;
   private final ReorderBuffer pending = new ReorderBuffer();
   private final AccessLog log = new AccessLog();
@@ -40,6 +40,7 @@ public final class ResourceShard {
   private final BoundaryTracker boundaries;
   private final WitnessSelector selector;
   private final WitnessPublisher publisher;
+  private long memoryBytes;
   private long nextPairedIndex;
   private long watermarkMicros;
   private long evictedThroughMicros;
@@ -89,9 +90,14 @@ public final class ResourceShard {
     publisher.advanceTo(pairedMicros);
     hotKeys.advanceTo(watermarkMicros);
     while (log.getSize() >= AccessLog.CHUNK_ENTRY_COUNT
-        && log.getFirstChunkEndMicros() < pairedMicros - retentionMicros) {
+        && log.getFirstChunkArrivalMicros() < pairedMicros - retentionMicros) {
       removeFirstChunk();
     }
+  }
+
+  /** Replaces {@link ShardLimits#memoryBytes()}, from the next access on. */
+  public void setMemoryBytes(long byteCount) {
+    memoryBytes = byteCount;
   }
 
   public List<PatternUsage> listPatternUsages() {
@@ -114,6 +120,7 @@ public final class ResourceShard {
   private void appendOldestBucket() {
     long fromIndex = log.getNextIndex();
     pending.moveOldestBucket(log);
+    log.setArrivalMicros(fromIndex, watermarkMicros);
     for (long index = fromIndex; index < log.getNextIndex(); index++) {
       hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
     }

@@ -83,6 +83,11 @@ class PruningTest {
       }
     }
 
+    // Unrelated keys spread the accesses over many chunks of the log.
+    for (int millis = 0; millis < 20_000; millis++) {
+      history.startRequest(-1L - millis, millis).addRead(millis, 1);
+    }
+
     List<Witness> witnesses = history.runShard();
 
     Function<Witness, PairClass> toClass =
@@ -123,9 +128,9 @@ class PruningTest {
     AccessHistory history = new AccessHistory(64 << 20);
     BitSet usedMillis = new BitSet();
     int durationMillis = random.nextInt(200, 20_000);
-    for (int count = 0; count < 100; count++) {
+    for (int count = 0; count < 150; count++) {
       int startMillis = random.nextInt(durationMillis);
-      Request root = history.startRequest(random.nextInt(3), startMillis);
+      Request root = history.startRequest(random.nextInt(count < 100 ? 3 : 20), startMillis);
       for (int branchCount = random.nextInt(1, 3); branchCount > 0; branchCount--) {
         Request branch = root.forkBranch();
         branch.fieldHash = random.nextInt(3);

@@ -411,6 +411,51 @@ class ResourceShardTest {
                     && witness.second().traceId() == writeBack.traceId);
   }
 
+  @Test
+  void smallerMemoryBudgetEvictsAccesses() {
+    for (long key = 1; key <= 20_000; key++) {
+      history.startRequest(key, key).addRead(key, 1);
+    }
+    history.runShard(15_000);
+    assertThat(history.shard.getEvictedThroughMicros()).isZero();
+
+    history.shard.setMemoryBytes(1 << 20);
+    history.runShard(21_000);
+
+    assertThat(history.shard.getEvictedThroughMicros()).isPositive();
+  }
+
+  @Test
+  void writeFindsItsReadThatALaggingClockStampedBeforeTheTraceStart() {
+    Request stale = history.startRequest(KEY, 5000);
+    stale.addRead(1, 10);
+    for (long millis = 1; millis < 5000; millis++) {
+      history.startRequest(KEY + millis, millis).addRead(millis, 1);
+    }
+    history.startRequest(KEY, 5001).addWrite(5002, 20);
+    stale.addWrite(5003, 9);
+
+    assertThat(history.runShard())
+        .anyMatch(witness -> witness.anomaly() == Anomaly.OVERWRITTEN_READ);
+  }
+
+  @Test
+  void retentionOfALateAccessCountsFromItsArrival() {
+    for (long arrivalMillis : List.of(135_000L, 180_000L)) {
+      history.runShard(arrivalMillis);
+      Request request = history.startRequest(KEY, 0);
+      request.addRead(1, 10);
+      request.addWrite(2 + request.traceId % 100, 9);
+      for (long key = 1; key <= 5000; key++) {
+        history.startRequest(KEY + key, key).addRead(key, 1);
+      }
+    }
+
+    assertThat(history.runShard())
+        .extracting(Witness::anomaly)
+        .containsExactly(Anomaly.OVERWRITTEN_READ);
+  }
+
   private void addReadsOfTwoValues() {
     Request first = history.startRequest(KEY, 0);
     Request second = history.startRequest(KEY, 0);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.analysis.trace.RandomExecution.Step;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
 import java.util.function.BiPredicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -32,6 +35,33 @@ class CausalOrderTest {
         .anyMatch(step -> step.label().inexact())
         .allMatch(step -> step.label().unjoined().size() <= Label.MAX_UNJOINED_COUNT);
     assertSoundAndCompletedByJoins(execution);
+  }
+
+  @Property(tries = 30)
+  void encodedLabelsAreSkippedAndComparedLikeDecodedOnes(@ForAll long seed) {
+    RandomExecution execution = new RandomExecution(seed, true, 0);
+    for (Step step : execution.steps) {
+      ByteReader reader = encodeLabel(step);
+      Label.skipEncoded(reader);
+      assertThat(reader.remaining()).isZero();
+    }
+    assertAllPairs(
+        execution,
+        (first, second) ->
+            Label.compareInTask(encodeLabel(first), encodeLabel(second))
+                == (getTaskPath(first).equals(getTaskPath(second))
+                    ? first.label().compareCausally(second.label())
+                    : null));
+  }
+
+  private static StepPath getTaskPath(Step step) {
+    return step.label().path().getPrefix(step.label().path().depth() - 1);
+  }
+
+  private static ByteReader encodeLabel(Step step) {
+    ByteWriter writer = new ByteWriter(16);
+    step.label().writeTo(writer);
+    return new ByteReader(writer.toBytes());
   }
 
   private static void assertSoundAndCompletedByJoins(RandomExecution execution) {

@@ -179,6 +179,11 @@ final class GeneratedEmitter {
         windowSize = 1;
         run.refusedBatchCount.increment();
         unsent.add(reply.sequence());
+        // After the last batch, no other event would trigger the resend.
+        if (inFlight.isEmpty()
+            && run.clock.readLocalMicros() >= run.startMicros + run.durationMicros) {
+          loop.schedule(GeneratedEmitter.this::sendBatches, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
         return;
       }
       windowSize = Math.min(MAX_IN_FLIGHT_COUNT, windowSize + 1);

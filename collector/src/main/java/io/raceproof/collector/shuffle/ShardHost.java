@@ -115,6 +115,7 @@ public final class ShardHost {
                       .findFirst()
                       .orElseGet(() -> new Shard(epoch, memoryBytes));
 
+              shard.resources.setMemoryBytes(memoryBytes);
               partitions.forEach(partition -> shardsByPartition[partition] = shard);
               next.add(shard);
             });
