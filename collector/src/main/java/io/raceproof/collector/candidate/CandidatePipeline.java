@@ -6,7 +6,6 @@ import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.OfferDecision;
-import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
@@ -15,7 +14,6 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +34,11 @@ public final class CandidatePipeline {
   private static final int MAX_OFFER_COUNT = 256;
   private static final int MAX_ASSEMBLY_COUNT = 256;
   private static final long RETRY_MICROS = 1_000_000;
+
+  /** Limits the judging of witnesses to a tenth of the thread that also ingests. */
+  private static final int PAUSE_FACTOR = 9;
+
+  private static final long MAX_PAUSE_MICROS = 3_000_000;
   private static final long MAX_RETRY_MICROS = 15_000_000;
 
   /**
@@ -57,6 +60,7 @@ public final class CandidatePipeline {
   private final CandidateAssembler assembler;
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
   private boolean offering;
+  private long nextJudgementMicros;
   private long nextRepeatMicros;
 
   public CandidatePipeline(
@@ -108,37 +112,30 @@ public final class CandidatePipeline {
   public void advanceWitnesses(long deletedThroughMicros) {
     assembler.startLookups();
     int capacity = Math.min(MAX_OFFER_COUNT, MAX_ASSEMBLY_COUNT - assembler.getJobCount());
-    if (offering || capacity <= 0) {
+    if (offering || capacity <= 0 || getNowMicros() < nextJudgementMicros) {
       return;
     }
     long now = getNowMicros();
-    WindowView view = views.get();
+    WitnessJudge judge = new WitnessJudge(views.get());
     long edgeMicros =
         Math.min(
             deletedThroughMicros + TimeUnit.MICROSECONDS.convert(settings.horizon()),
             platform.scheduler().getWallMicros()
                 - TimeUnit.MICROSECONDS.convert(
                     settings.horizon().plus(settings.windowDeadline())));
-    Map<Long, WindowView> viewsByPattern = new HashMap<>();
+
     List<WitnessOffer> dueOffers = new ArrayList<>();
     queues.forEach(
         (key, queue) -> {
           if (queue.isDue(now)) {
-            WindowView patternView =
-                viewsByPattern.computeIfAbsent(
-                    key.signature.patternId(),
-                    patternId ->
-                        view.filterDefects(
-                            defect ->
-                                patternId == Signature.ANY_PATTERN
-                                    || defect.scope() != WindowDefect.Scope.PATTERNS
-                                    || defect.ids().contains(patternId)));
+
             queue.removeRetentionArtifacts(
-                patternView,
-                witness -> witness.endMicros() < edgeMicros && !hasLateAccess.test(witness));
-            Optional.ofNullable(queue.findOffer(patternView, now)).ifPresent(dueOffers::add);
+                judge, witness -> witness.endMicros() < edgeMicros && !hasLateAccess.test(witness));
+            Optional.ofNullable(queue.findOffer(judge, now)).ifPresent(dueOffers::add);
           }
         });
+    nextJudgementMicros =
+        getNowMicros() + Math.min(MAX_PAUSE_MICROS, PAUSE_FACTOR * (getNowMicros() - now));
     List<WitnessOffer> offers =
         dueOffers.stream()
             // A class pins the log until its first offer, so repeated offers must not displace it.

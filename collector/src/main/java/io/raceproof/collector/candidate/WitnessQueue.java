@@ -1,7 +1,6 @@
 package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.window.Completeness;
-import io.raceproof.analysis.window.WindowView;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
@@ -98,11 +97,11 @@ final class WitnessQueue {
   }
 
   /** Returns an offer of the newest complete witness, or else of an incomplete one, or null. */
-  @Nullable WitnessOffer findOffer(WindowView view, long monotonicMicros) {
+  @Nullable WitnessOffer findOffer(WitnessJudge judge, long monotonicMicros) {
     WitnessOffer incompleteOffer = null;
     for (int index = witnesses.size() - 1; index >= 0; index--) {
       Witness witness = witnesses.get(index);
-      Completeness.State state = TraceCompleteness.judgeWitness(witness, view).state();
+      Completeness.State state = judge.judgeWitness(witness).state();
       if (state == Completeness.State.COMPLETE) {
         return new WitnessOffer(witness, true, occurrenceCount);
       }
@@ -112,8 +111,7 @@ final class WitnessQueue {
     }
     for (Map.Entry<Witness, Long> retry : retries.entrySet()) {
       if (monotonicMicros >= retry.getValue()
-          && TraceCompleteness.judgeWitness(retry.getKey(), view).state()
-              == Completeness.State.COMPLETE) {
+          && judge.judgeWitness(retry.getKey()).state() == Completeness.State.COMPLETE) {
         return new WitnessOffer(retry.getKey(), true, occurrenceCount);
       }
     }
@@ -161,11 +159,11 @@ final class WitnessQueue {
    * Removes the witnesses that a replay found at the oldest edge of the logs, where retention has
    * left holes.
    */
-  void removeRetentionArtifacts(WindowView view, Predicate<Witness> isAtEdge) {
+  void removeRetentionArtifacts(WitnessJudge judge, Predicate<Witness> isAtEdge) {
     witnesses.removeIf(
         witness ->
             isAtEdge.test(witness)
-                && TraceCompleteness.judgeWitness(witness, view).missingEvidence().stream()
+                && judge.judgeWitness(witness).missingEvidence().stream()
                     .map(MissingEvidence::cause)
                     .filter(cause -> cause != MissingEvidence.Cause.EVICTED)
                     .distinct()
