@@ -15,6 +15,15 @@ Rebuilding a key's history from the logs on demand was rejected: the logs are in
 its batches for that time. Holding the log for a silent emitter was rejected too, since one cut-off container would fill every disk.
 Past the retention, `status` therefore shows a defect that names the batches.
 
+The first fix had four faults, all found by runs with real processes:
+
+| Fault | Fix |
+|---|---|
+| 70,000 late accesses on a hot key stalled a collector for 15 s, since each skipped up to 1,024 successors twice | One budget for all skips: 4.9 s to 0.57 s in a reproduction |
+| Under clock skew, the write that replaced a late one looked sequential and was skipped | A late write is paired with its next write |
+| After a long outage nothing timely preceded the late accesses in the log, so they expired on arrival | Retention counts from arrival |
+| With nearly all batches late, 32 collectors used 20 times the CPU per event. The first guess, the shard, explained only 1.6 times | Each tick judged every witness against every window defect. Witnesses of one window now share a result: 945 ms to 37 ms for 6,000 witnesses and 2,500 defects |
+
 ## Occurrences were counted twice
 
 A new owner of a partition replays the log and finds its predecessor's conflicts again.

@@ -48,5 +48,37 @@ slower in all nine pairs (Zipf 349-369 against 434-447, one key 345-368 against 
 The first benchmark counted JIT compilation and heap growth, which lowered the figures by about a third. It now measures the second half of a run.
 
 Three or four overlapped cache misses per access suggest a floor near 0.3 µs, against 1.8 µs measured for unique keys. What remains
-is spread over table probes, rebuilding records from the log, and garbage collection. Skipping the pairing of keys that only one
-trace has touched is the next thing to try.
+is spread over table probes, rebuilding records from the log, and garbage collection.
+
+## Pairing only what may conflict
+
+In checkout traffic most accesses have no partner, yet each one took four or five table probes and was rebuilt as objects several times.
+
+| Option | Result |
+|---|---|
+| A filter in front of the shard that drops keys of one request | Not built. A detached access or a sequential write needs such a key up to 60 s later, and path examples and value ranges learn from uncontended requests |
+| Raw bytes in the log, decoded on demand | Not built. It would halve the memory, but every access would be parsed a third time for that learning |
+| Radix-partition each second by key and sweep | Not built. Requests that span seconds would need a second mechanism |
+| One list per key, with the trace index and the pruned lists built on first need | Chosen. The pairing code is unchanged, so its output can be compared exactly |
+
+Each chunk of the log has a running maximum of time, so following a link into the past ends without touching the entry. The maximum
+includes trace starts: a lagging clock can stamp an access before its own trace began.
+
+**Equivalence.** The previous analyzer (`50ab233`) ran beside the new one on 380 random histories with fields, branches, loops, detached
+work, long requests and late arrival: 4 million accesses and 2.8 million witnesses, all identical in order, content and count. The
+cache of recent participants was off in both, since it hides accesses that arrive after an entry is cached, and path examples were not
+throttled. The comparison found one real fault: a pattern's usage was lost if the table had been full at the site's first access.
+
+Nanoseconds per access for one shard with a third of 1 million events/s, in a single-threaded harness on a machine with a load
+average of 50 to 90, where a dependent cache miss took 430 ns and an overlapped one 15 ns. Single runs:
+
+| Version | Split a batch | Parse and buffer | Link, pair, publish |
+|---|---|---|---|
+| Before, from the profile of `bin/bench ingest` | 210 | 420 | 1,680 |
+| Lazy lists, labels left encoded, radix sort, write history loaded on demand | 118 | 199 | 848 |
+| Also: site fields in one object, one path example per second, steps of 300 ms, prefetched links and chunks | 110 | 188 | 559 |
+
+The guess for the first step was 250 ns in all. The profile showed why not: between two ticks the caches lose the 1,800 sites, and
+each site was four objects deep. Path examples alone took 130 ns.
+
+A single hot key became 23% slower, because its trace index lost the prefetch. With that restored it was 4% slower.
