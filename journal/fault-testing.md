@@ -129,3 +129,44 @@ Each seed ran once, on a 32-core machine with load averages of up to 300. The ai
 | 8 high ledger samples, by up to 2.3% | Only the cluster's total | Fixed: totals come from the emitters' ledgers. None in the 87 faults since |
 
 The clean seeds do not show that the open faults are gone, since nothing was changed to fix them.
+
+## What the test did not cover
+
+A second review, which read no source of the collector, controller, analysis, replay or server, listed the promises in the design and
+the manual and compared them with the rules.
+
+| Promise | Before | Added |
+|---|---|---|
+| Clock skew causes no false report, and a client that waits for its response keeps its order | No skew, and no sequential client | `--scenario clocks`; a sequential pair of deposits on the racy code beside every race |
+| A killed emitter spoils only the time from its last seal to its death, and shows as a loss of unknown size | Emitters never ended | `kill_emitter`, and each process's lifetime in the history |
+| A clean shutdown seals. Silence never retires an emitter | Unchecked | `restart_emitter`, `pause_emitter`, `only_death_retires_emitters`, `services_shut_down` |
+| 99.9% and 90% complete windows | Unmeasured | `--scenario churn` |
+| Faults cost time, never a right answer | One fault at a time | `--overlap` |
+| Collectors join and drain under load, and a drained one holds no needed copy | Unchecked | `add_collector` and `drain_collector`, with a search of the other disks |
+| Ingestion continues without controllers | Only during elections | `controller_partition` |
+| Nodes restart and upgrade one at a time, and stored data stays readable | Unchecked | `rolling_restart`, `--scenario upgrade` and `offline_upgrade` |
+| Every report has a bundle | Five were opened | All are opened, and five rerun |
+| Tokens and card numbers stay in the service | Only the agent's tests | Both are in every deposit. Decoded batches, bundles and logs are searched |
+| No false report | A report passed if any of its keys was racy | All of its keys must be |
+
+### The two changes that had made the test easier
+
+| Change | Decision |
+|---|---|
+| Heap of 1 GiB | Back to 512 MiB |
+| The optimizing compiler | Kept, because no user's node runs without it. Its side effect, starved nodes, was covered by running up to four clusters on eight shared cores, which found the expiry faults below. `RACEPROOF_JAVA_OPTS=-XX:TieredStopAtLevel=1` selects the old setting |
+| The service sleeps in code that the agent rewrites | Half of the keys sleep in `io.raceproof` code again, so both paths run |
+| The service's package | Kept. The agent treats `io.raceproof` as its own code, and no user's service is in it. The skipped sleep was its only known effect on a verdict |
+
+### Options for wrong clocks
+
+| Option | Result |
+|---|---|
+| A time namespace | Shifts only the monotonic clocks |
+| Changing `ClockReply` in the proxy | Fools emitters, but collectors would still agree with each other |
+| libfaketime, with the offset in a file | Chosen. It steps a running JVM's wall clock, and `System.nanoTime` still costs 30 ns. It leaves shared memory named by process id, so the test mounts its own `/dev/shm` |
+
+The checker widens its tolerance by the collectors' error while that lasts, and never by an emitter's.
+
+The synthetic emitters run inside the test, so they are always of the new release. In an upgrade they start after the nodes, and until
+then the load comes through the old agent.
