@@ -31,6 +31,9 @@ public final class AgentCommand implements Callable<Integer> {
   @Option(names = "--agent", description = "The agent jar to measure.")
   private Path agentJar = AGENT_JAR;
 
+  @Option(names = "--max-lines", description = "Limit on the lines of 100 bytes in a request.")
+  private int maxLineCount = CartLoad.Settings.DEFAULT_MAX_LINE_COUNT;
+
   @Option(
       names = "--compare",
       description = "Another build of the agent jar to measure. Repeatable.")
@@ -50,7 +53,8 @@ public final class AgentCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     rounds.checkOptions();
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    long seed = options.getSeed();
+    BenchOptions.requirePositive("--max-lines", maxLineCount);
+    CartLoad.Settings loadSettings = new CartLoad.Settings(options.getSeed(), maxLineCount);
     try (Dependencies dependencies = new Dependencies()) {
       List<Variant> variants = new ArrayList<>();
       String collector = dependencies.getCollectorAddress();
@@ -62,10 +66,14 @@ public final class AgentCommand implements Callable<Integer> {
                   "" + dependencies.getRedisPort(),
                   "" + dependencies.getHttpPort());
       try {
-        variants.add(new Variant("bare", List.of(), arguments, dependencies, seed));
+        variants.add(new Variant("bare", List.of(), arguments, dependencies, loadSettings));
         Variant otel =
             new Variant(
-                "opentelemetry", getOtelOptions(dependencies), arguments, dependencies, seed);
+                "opentelemetry",
+                getOtelOptions(dependencies),
+                arguments,
+                dependencies,
+                loadSettings);
         variants.add(otel);
         int firstRecorderIndex = variants.size();
         variants.add(
@@ -74,7 +82,7 @@ public final class AgentCommand implements Callable<Integer> {
                 getRaceproofOptions(agentJar, collector),
                 arguments,
                 dependencies,
-                seed));
+                loadSettings));
         for (Path jar : comparedJars) {
           variants.add(
               new Variant(
@@ -82,7 +90,7 @@ public final class AgentCommand implements Callable<Integer> {
                   getRaceproofOptions(jar, collector),
                   arguments,
                   dependencies,
-                  seed));
+                  loadSettings));
         }
         options.printResult(summarize(rounds.measureVariants(variants), dependencies));
         return checkExports(

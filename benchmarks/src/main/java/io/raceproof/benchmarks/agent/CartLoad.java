@@ -24,11 +24,11 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Sends carts of 100 to 1,000 bytes as an instrumented caller would, and checks every total. */
+/** Sends carts as an instrumented caller would, and checks every total. */
 final class CartLoad {
   private static final int SENDER_COUNT = 4;
   private static final int USER_COUNT = 20_000;
-  private static final int MAX_LINE_COUNT = 9;
+
   private static final int MAX_CALL_DEPTH = 8;
 
   private final HttpClient client =
@@ -37,10 +37,18 @@ final class CartLoad {
   private final SplittableRandom seeds;
   private final int port;
 
-  CartLoad(Dependencies dependencies, int port, long seed) {
+  private final int maxLineCount;
+
+  /** A cart has from 1 to {@code maxLineCount} lines of about 100 bytes. */
+  record Settings(long seed, int maxLineCount) {
+    static final int DEFAULT_MAX_LINE_COUNT = 9;
+  }
+
+  CartLoad(Dependencies dependencies, int port, Settings settings) {
+    maxLineCount = settings.maxLineCount;
     this.dependencies = dependencies;
     this.port = port;
-    seeds = new SplittableRandom(seed);
+    seeds = new SplittableRandom(settings.seed);
   }
 
   /** Returns each request's time from sending to its response, in microseconds. */
@@ -81,7 +89,7 @@ final class CartLoad {
     ObjectNode cart = Json.MAPPER.createObjectNode().put("user", user);
     ArrayNode lines = cart.putArray("lines");
     long expectedTotal = 0;
-    for (int remaining = random.nextInt(MAX_LINE_COUNT); remaining >= 0; remaining--) {
+    for (int remaining = random.nextInt(maxLineCount); remaining >= 0; remaining--) {
       long quantity = random.nextLong(1, 6);
       long unitPrice = random.nextLong(99, 20_000);
       lines

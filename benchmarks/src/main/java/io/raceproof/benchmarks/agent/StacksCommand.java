@@ -106,10 +106,11 @@ public final class StacksCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     List<Path> jars = new ArrayList<>(comparedJars);
     jars.add(0, AgentCommand.AGENT_JAR);
-    long seed = options.getSeed();
+    CartLoad.Settings loadSettings =
+        new CartLoad.Settings(options.getSeed(), CartLoad.Settings.DEFAULT_MAX_LINE_COUNT);
     List<Variant> variants = new ArrayList<>();
     try {
-      variants.add(new Variant("bare", List.of(), arguments, dependencies, seed));
+      variants.add(new Variant("bare", List.of(), arguments, dependencies, loadSettings));
       for (Path jar : jars) {
         variants.add(
             new Variant(
@@ -117,7 +118,7 @@ public final class StacksCommand implements Callable<Integer> {
                 AgentCommand.getRaceproofOptions(jar, dependencies.getCollectorAddress()),
                 arguments,
                 dependencies,
-                seed));
+                loadSettings));
       }
       List<Variant.Result> results = rounds.measureVariants(variants);
       long expectedCount =

@@ -39,7 +39,7 @@ final class Variant implements AutoCloseable {
       List<String> jvmOptions,
       Function<String, List<String>> argumentsForPort,
       Dependencies dependencies,
-      long seed)
+      CartLoad.Settings loadSettings)
       throws IOException, InterruptedException {
     this.name = name;
     process =
@@ -60,7 +60,7 @@ final class Variant implements AutoCloseable {
               command.addAll(argumentsForPort.apply(port));
               return command;
             });
-    load = new CartLoad(dependencies, process.getPort(), seed);
+    load = new CartLoad(dependencies, process.getPort(), loadSettings);
   }
 
   /**
