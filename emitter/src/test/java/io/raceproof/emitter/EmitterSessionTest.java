@@ -136,6 +136,18 @@ class EmitterSessionTest {
   }
 
   @Test
+  void stalledThreadDoesNotFailOver() {
+    advanceMillis(500);
+    behavior = Behavior.IGNORE;
+    advanceMillis(500);
+
+    nowMicros += 10_000_000;
+    advanceMillis(500);
+
+    assertThat(connectedAddresses).hasSize(1);
+  }
+
+  @Test
   void refusedBatchIsRetriedAfterTheStatedDelay() {
     behavior = Behavior.REFUSE;
     emitWrite("stock:1", 10);

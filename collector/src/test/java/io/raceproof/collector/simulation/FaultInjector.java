@@ -46,6 +46,10 @@ final class FaultInjector {
           Fault.EMITTER_PAUSE,
           Fault.WITHHELD_BATCH);
 
+  static final List<Fault> DISK_DAMAGE_FAULTS =
+      List.of(
+          Fault.EMPTY_DISK, Fault.STALE_DISK, Fault.CORRUPT_DISK, Fault.EMPTY_DISK_AND_PAUSED_PEER);
+
   private final SimulatedCluster cluster;
 
   FaultInjector(SimulatedCluster cluster) {

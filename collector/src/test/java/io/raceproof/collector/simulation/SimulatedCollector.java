@@ -58,6 +58,9 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   }
 
   void startProcess() {
+    if (process != null && process.isAlive()) {
+      return;
+    }
     process = new SimulatedProcess(cluster.queue);
     process.setClockOffset(cluster.queue.random.nextLong(-10_000, 10_000));
     member =

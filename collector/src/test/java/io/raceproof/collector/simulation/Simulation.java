@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 final class Simulation {
   private static final int EMITTER_COUNT = 4;
   private static final int FAULT_ROUND_COUNT = 2;
+  private static final int OVERLAPPING_FAULT_COUNT = 5;
   private static final long RACE_INTERVAL_MICROS = 700_000;
   private static final long MAX_FAULT_MICROS = 24 * SECOND;
   private static final long MAX_REPLAY_MICROS = 6 * SECOND;
@@ -60,6 +61,25 @@ final class Simulation {
       endings.forEach(Runnable::run);
       cluster.queue.runFor(REPAIR_MICROS);
     }
+    return finishHistory();
+  }
+
+  /** Runs races under several faults at once, of which only one damages a disk. */
+  History runOverlappingFaults() {
+    FaultInjector injector = new FaultInjector(cluster);
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+    startRaces();
+
+    for (int count = 0; count < OVERLAPPING_FAULT_COUNT; count++) {
+      cluster.queue.runFor(cluster.queue.random.nextLong(MAX_FAULT_MICROS / 3));
+      Fault fault = faults.remove(cluster.queue.random.nextInt(faults.size()));
+      if (FaultInjector.DISK_DAMAGE_FAULTS.contains(fault)) {
+        faults.removeAll(FaultInjector.DISK_DAMAGE_FAULTS);
+      }
+      cluster.queue.scheduleTask(
+          cluster.queue.random.nextLong(MAX_FAULT_MICROS), injector.startFault(fault));
+    }
+    cluster.queue.runFor(MAX_FAULT_MICROS);
     return finishHistory();
   }
 

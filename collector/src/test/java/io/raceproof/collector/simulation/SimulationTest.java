@@ -8,19 +8,23 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The system properties {@code simulation.firstSeed} and {@code simulation.historyCount} select the
  * histories.
  */
 class SimulationTest {
-  @Test
-  void keepsThePromisesUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsThePromisesUnderRandomFaults(boolean overlapping) {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     List<String> failures =
-        LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.historyCount", 200))
+        LongStream.range(
+                firstSeed,
+                firstSeed + Long.getLong("simulation.historyCount", overlapping ? 50 : 200))
             .parallel()
-            .mapToObj(SimulationTest::findFailure)
+            .mapToObj(seed -> findFailure(seed, overlapping))
             .flatMap(Optional::stream)
             .toList();
     assertThat(failures).isEmpty();
@@ -52,9 +56,11 @@ class SimulationTest {
         .isPresent();
   }
 
-  private static Optional<String> findFailure(long seed) {
+  private static Optional<String> findFailure(long seed, boolean overlapping) {
     try {
-      History history = new Simulation(seed, Mutation.NONE).runRandomFaults();
+      Simulation simulation = new Simulation(seed, Mutation.NONE);
+      History history =
+          overlapping ? simulation.runOverlappingFaults() : simulation.runRandomFaults();
       return history.violations.stream()
           .findFirst()
           .map(violation -> "seed " + seed + ": " + violation + ", after " + history.faults);
