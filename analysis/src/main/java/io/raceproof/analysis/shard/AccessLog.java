@@ -68,6 +68,9 @@ final class AccessLog {
     final int[] links = new int[CHUNK_ENTRY_COUNT * INTS_PER_ENTRY];
     long maxEndMicros = Long.MIN_VALUE;
     long arrivalMicros;
+
+    /** The size of its labels, and of the operations that it was the first to use. */
+    long variableBytes;
   }
 
   /** A ring whose length is a power of two. */
@@ -83,7 +86,7 @@ final class AccessLog {
   private long firstIndex;
   private long nextIndex;
   private long latestMicros = Long.MIN_VALUE;
-  private long labelBytes;
+  private long variableBytes;
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -102,8 +105,10 @@ final class AccessLog {
     latestMicros =
         Math.max(latestMicros, Math.max(endMicros, source.getTraceStartMicros(sourceSlot)));
     reachedMicros[getRingSlot(nextIndex)] = latestMicros;
+    chunk.variableBytes += source.getOperation(sourceSlot).chargeBytes();
     if (getSlot(++nextIndex) == 0) {
-      labelBytes += chunk.accesses.getLabelCapacityBytes();
+      chunk.variableBytes += chunk.accesses.getLabelCapacityBytes();
+      variableBytes += chunk.variableBytes;
     }
   }
 
@@ -255,7 +260,7 @@ final class AccessLog {
   }
 
   long getBytes() {
-    return getSize() * ENTRY_BYTES + labelBytes;
+    return getSize() * ENTRY_BYTES + variableBytes;
   }
 
   /** Returns the latest end time in the first chunk. */
@@ -281,9 +286,10 @@ final class AccessLog {
   void removeFirstChunk() {
     Chunk chunk = getChunk(firstIndex);
     chunks[getRingSlot(firstIndex)] = null;
-    labelBytes -= chunk.accesses.getLabelCapacityBytes();
+    variableBytes -= chunk.variableBytes;
     if (freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
       chunk.accesses.clear();
+      chunk.variableBytes = 0;
       Arrays.fill(chunk.links, 0);
       chunk.maxEndMicros = Long.MIN_VALUE;
       freeChunks.addLast(chunk);

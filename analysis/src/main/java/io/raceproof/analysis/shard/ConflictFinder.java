@@ -21,18 +21,15 @@ final class ConflictFinder {
   private static final int MAX_VARIANT_COUNT = 256;
   private static final int SKIP_BUDGET_PER_PAIRING = 32;
   private static final int MAX_SKIP_BUDGET = 1 << 20;
-  private static final int MAX_WALK_COUNT = 16;
-  private static final int PATTERN_SLOT_COUNT = 4096;
+
   private static final int PARTICIPANT_CACHE_SIZE = 256;
 
   private final AccessLog log;
+  private final ContentionFilter filter;
   private final ListHeads heads;
   private final ParticipantCursor partners;
   private final long horizonMicros;
   private final Consumer<Conflict> consumer;
-
-  /** The latest end of a detached access, by pattern. A collision only lengthens a scan. */
-  private final long[] detachedEndMicros = new long[PATTERN_SLOT_COUNT];
 
   /** On a hot key, one access is the partner of several that follow it closely. */
   private final @Nullable Participant[] recentParticipants =
@@ -59,6 +56,7 @@ final class ConflictFinder {
 
   ConflictFinder(AccessLog log, long horizonMicros, Consumer<Conflict> consumer) {
     this.log = log;
+    this.filter = new ContentionFilter(log, horizonMicros);
     this.heads = new ListHeads(log);
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
@@ -69,45 +67,15 @@ final class ConflictFinder {
   void findConflicts(ParticipantCursor cursor) {
     long index = cursor.getIndex();
 
-    SiteOperation operation = log.getOperation(index);
-    if (operation.isDetached()) {
-      int slot = getPatternSlot(operation);
-      detachedEndMicros[slot] = Math.max(detachedEndMicros[slot], log.getEndMicros(index));
-    }
+    filter.observeEntry(index);
     log.setVariant(index, cursor.getVariantId());
-    if (cursor.getConcurrentCount() > 0 || mayHavePartner(index)) {
+    if (cursor.getConcurrentCount() > 0 || filter.mayHavePartner(index)) {
       pairAccess(cursor);
     }
   }
 
   long getBytes() {
     return heads.getBytes();
-  }
-
-  /** Returns false only if no scan for this entry could meet another trace. */
-  private boolean mayHavePartner(long index) {
-    AccessLog.Link link =
-        log.isWrite(index) ? AccessLog.Link.PREVIOUS_ON_KEY : AccessLog.Link.PREVIOUS_WRITE;
-    if (log.getLink(index, link) == AccessLog.NONE) {
-      return false;
-    }
-    return mayReachOtherTrace(index, link, findScanStart(index))
-        || (log.getOperation(index).type == AccessType.WRITE
-            && mayReachOtherTrace(
-                index, AccessLog.Link.PREVIOUS_WRITE, log.getEndMicros(index) - horizonMicros));
-  }
-
-  private boolean mayReachOtherTrace(long index, AccessLog.Link link, long fromMicros) {
-    long olderIndex = log.getLink(index, link);
-    for (int count = 0; log.reachesTime(olderIndex, fromMicros); count++) {
-      if (count == MAX_WALK_COUNT
-          || (log.getTraceId(olderIndex) != log.getTraceId(index)
-              && log.getEndMicros(olderIndex) >= fromMicros)) {
-        return true;
-      }
-      olderIndex = log.getLink(olderIndex, link);
-    }
-    return false;
   }
 
   private void pairAccess(ParticipantCursor cursor) {
@@ -164,7 +132,7 @@ final class ConflictFinder {
       Participant current, long listId, AccessLog.Link link, boolean includeSequential) {
     Position position = current.getPosition();
     long horizonStartMicros = position.endMicros() - horizonMicros;
-    long fromMicros = findScanStart(current.index());
+    long fromMicros = filter.findScanStart(current.index());
     // Two field accesses meet in the field's lists instead.
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variantCount = 0;
@@ -217,23 +185,6 @@ final class ConflictFinder {
         && (olderIndex == AccessLog.NONE
             || log.endsBefore(olderIndex, current.getPosition().endMicros() + 1))
         && log.endsBefore(index, current.getPosition().endMicros() + horizonMicros);
-  }
-
-  /** An access from before the trace's start is a partner only if either is detached. */
-  private long findScanStart(long index) {
-    SiteOperation operation = log.getOperation(index);
-    if (operation.isDetached()) {
-      return log.getEndMicros(index) - horizonMicros;
-    }
-    long delayableMicros = log.getStartMicros(index) - DETACHED_DELAY_MICROS;
-    long traceStartMicros = log.getTraceStartMicros(index);
-    return detachedEndMicros[getPatternSlot(operation)] < delayableMicros
-        ? traceStartMicros
-        : Math.min(traceStartMicros, delayableMicros);
-  }
-
-  private static int getPatternSlot(SiteOperation operation) {
-    return (int) operation.patternId & (PATTERN_SLOT_COUNT - 1);
   }
 
   private Retention decideRetention(long index, long currentTraceId) {
@@ -310,9 +261,9 @@ final class ConflictFinder {
       return Conflict.Relation.OVERLAPPING;
     }
     boolean delayable =
-        log.getOperation(earlierIndex).site.detached()
+        log.getOperation(earlierIndex).isDetached()
             && log.getStartMicros(laterIndex) - endMicros <= DETACHED_DELAY_MICROS;
-    return delayable || log.getOperation(laterIndex).site.detached()
+    return delayable || log.getOperation(laterIndex).isDetached()
         ? Conflict.Relation.DETACHED
         : Conflict.Relation.SEQUENTIAL;
   }

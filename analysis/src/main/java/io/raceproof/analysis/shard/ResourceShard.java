@@ -28,7 +28,6 @@ public final class ResourceShard {
 
   private final long horizonMicros;
   private final long retentionMicros;
-
   private final WitnessListener listener;
   private final ReorderBuffer pending = new ReorderBuffer();
   private final AccessLog log = new AccessLog();

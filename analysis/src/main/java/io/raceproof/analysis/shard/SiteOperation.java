@@ -12,6 +12,9 @@ final class SiteOperation {
   /** A path's example is replaced about once per second. */
   private static final int EXAMPLE_PERIOD_SHIFT = 20;
 
+  /** The size of an instance and its {@link AccessSite}. */
+  private static final int INSTANCE_BYTES = 120;
+
   final long id;
   final AccessSite site;
   final AccessType type;
@@ -28,6 +31,7 @@ final class SiteOperation {
   /** Whether no further access can change the usage of the site's pattern. */
   boolean usageFinal;
 
+  private boolean charged;
   private long examplePathId;
   private int examplePeriod;
 
@@ -48,6 +52,18 @@ final class SiteOperation {
     return Hashing.combineHashes(
         Hashing.combineHashes(site.siteId(), site.patternId()),
         (digestTask(site) << 8) + type.ordinal() * 2L + (site.derivedValues() ? 1 : 0));
+  }
+
+  /**
+   * Returns this instance's size at the first call and then 0. Where ids are words, each key has
+   * its own.
+   */
+  int chargeBytes() {
+    if (charged) {
+      return 0;
+    }
+    charged = true;
+    return INSTANCE_BYTES;
   }
 
   boolean isDetached() {

@@ -411,6 +411,19 @@ class ResourceShardTest {
                     && witness.second().traceId() == writeBack.traceId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "20000, true"})
+  void eachPatternCountsAgainstTheMemoryBudget(int patternCount, boolean expectedEviction) {
+    AccessHistory small = new AccessHistory(4 << 20);
+    for (long key = 1; key <= 20_000; key++) {
+      Request request = small.startRequest(key, key);
+      request.patternId = key % patternCount;
+      request.addRead(key, 1);
+    }
+    small.runShard();
+    assertThat(small.shard.getEvictedThroughMicros() != 0).isEqualTo(expectedEviction);
+  }
+
   @Test
   void smallerMemoryBudgetEvictsAccesses() {
     for (long key = 1; key <= 20_000; key++) {
