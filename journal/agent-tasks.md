@@ -27,6 +27,16 @@ that loses updates. A pass therefore ends when an earlier site recurs after a sl
 Closing the emitter in a shutdown hook runs concurrently with the application's graceful shutdown, so the last requests
 would come after the final seal. The emitter closes after all hooks have ended.
 
+That was not enough. A fault test caught a request that wrote to Redis 50 ms after the last seal, while the JVM waited for the
+acknowledgement. Declaring the time until exit a gap would void windows in every rolling deploy, and waiting for open requests
+does not stop new ones. Without the agent the JVM would have halted by then, so a thread that starts a command now waits for the halt.
+
+## Polling loops in replay
+
+A worker that polls a `ConcurrentLinkedQueue` and sleeps never woke in the sandbox, because the host ends no sleep outside the run.
+An insertion now wakes that queue's pollers. A task that polled a held-back future slept until the step limit, so after eight
+sleeps with no progress it counts as blocked.
+
 ## Card numbers
 
 The first rule accepted Visa's obsolete 13-digit length. One in ten 13-digit ids that start with 4 passes the Luhn check, so
