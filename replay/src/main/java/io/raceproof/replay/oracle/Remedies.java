@@ -1,9 +1,10 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.http.RecordedRequest;
 
 /** The configuration lines that decide an undecided judgment. */
-final class Remedies {
+public final class Remedies {
   private Remedies() {}
 
   static String declareResource(String key) {
@@ -15,11 +16,16 @@ final class Remedies {
   }
 
   static String declareEffect(OutsideCall call) {
-    return "dependencies: [{match: \""
-        + call.request().method()
-        + " *"
-        + toGlob(call.request().getPath())
-        + "\", kind: effect, repeatable: true}] (or kind: query)";
+    return declareDependency(call.request(), "effect, repeatable: true", "query");
+  }
+
+  public static String declareQuery(RecordedRequest request) {
+    return declareDependency(request, "query", "effect");
+  }
+
+  private static String declareDependency(RecordedRequest request, String kind, String otherKind) {
+    return "dependencies: [{match: \"%s *%s\", kind: %s}] (or kind: %s)"
+        .formatted(request.method(), toGlob(request.getPath()), kind, otherKind);
   }
 
   private static String toGlob(String key) {

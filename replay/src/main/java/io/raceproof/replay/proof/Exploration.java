@@ -1,7 +1,7 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.PatternUsage;
@@ -9,7 +9,6 @@ import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.run.Run;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.sandbox.SandboxLog;
@@ -20,7 +19,6 @@ import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan's references and suspect schedules, and has the oracle judge them. Not thread-safe.
  */
 final class Exploration {
+  private static final String SETTINGS_REMEDY =
+      "give the services in the catalog the settings and credentials that they need";
 
   private final RunContext context;
   private final ReplayPlan plan;
@@ -39,12 +39,10 @@ final class Exploration {
   private final HarmOracle oracle;
   private final Options options;
   private final ReferenceRuns references;
+  private final Reproduction reproduction;
   private final Set<Schedule> harmlessSchedules = new HashSet<>();
   private boolean screeningFailed;
   private Verdict.@Nullable Inconclusive firstDoubt;
-
-  /** Production's own interleaving as the processes' first run; null if they were warm. */
-  private @Nullable RunResult coldRun;
 
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
     this.context = context;
@@ -53,6 +51,7 @@ final class Exploration {
     plan = context.plan();
     runner = new Runner(context, options.reuse);
     references = new ReferenceRuns(context, runner, oracle, options);
+    reproduction = new Reproduction(context, runner, references, options);
   }
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
@@ -66,22 +65,9 @@ final class Exploration {
     if (options.recordedBuild
         && options.reuse == ProcessReuse.WARM
         && context.testbed().hasFreshProcesses()) {
-      runProductionOrder();
+      reproduction.runProductionOrder();
     }
     return options.reuse == ProcessReuse.SCREENING ? screenSchedules() : searchSchedules();
-  }
-
-  /** If this run shows the harm that the search finds, the proof needs no restart. */
-  private void runProductionOrder() throws IOException {
-    Schedule schedule = ScheduleSearch.estimateProductionSchedule(plan, context.counterparts());
-    try {
-      coldRun = runner.execute(schedule);
-      references.checkRepeatable(schedule, coldRun);
-    } catch (SandboxException e) {
-      // Without the repetition, the solo runs must show what the processes remember.
-      coldRun = null;
-      context.testbed().restartProcesses();
-    }
   }
 
   /** Returns a refutation, or throws {@link StateLeakException}. */
@@ -148,6 +134,11 @@ final class Exploration {
       }
     }
     findRejectedRequest().ifPresent(this::addDoubt);
+    if (schedules.isEmpty() && !attemptsWrite()) {
+      addDoubt(
+          new Verdict.Inconclusive(
+              "In the sandbox, neither request writes " + plan.contested().key(), SETTINGS_REMEDY));
+    }
     return firstDoubt != null
         ? firstDoubt
         : new Verdict.Refuted(
@@ -190,15 +181,21 @@ final class Exploration {
       references.repeatRuns();
       if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {
         screeningFailed = true;
-      } else if (!suspect.blocked()) {
+      } else if (!suspect.wasGuarded()) {
         harmlessSchedules.add(schedule);
       }
       return Optional.empty();
     }
     Optional<Judgment.Harmful> harm = findHarm(suspect);
-    return harm.isEmpty()
-        ? Optional.empty()
-        : reproduceHarm(schedule, suspect, harm.get().diagnosis());
+    if (harm.isEmpty()) {
+      return Optional.empty();
+    }
+    RunResult last = reproduction.reproduceHarm(schedule, suspect, harm.get().diagnosis());
+    return findHarm(last)
+        .map(
+            remaining ->
+                new ProofBuilder(context, references.createExperiment(last), remaining, last)
+                    .build());
   }
 
   /** Judges {@code suspect}, and records a doubt if it is undecided. */
@@ -226,60 +223,6 @@ final class Exploration {
         && plan.isCheckThenAct();
   }
 
-  /** Returns nothing if the harm in {@code first} turns out to lie only in noise. */
-  private Optional<Proof> reproduceHarm(Schedule schedule, RunResult first, Diagnosis diagnosis)
-      throws IOException {
-    for (RunResult serial : references.listSerialResults()) {
-      references.checkRepeatable(serial.run().actorOrder());
-    }
-    if (options.recordedBuild) {
-      runner.checkFidelity();
-    }
-    requireHarm(runner.execute(schedule), diagnosis);
-    Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation());
-    RunResult third = runner.executeForReport(schedule, needsRestart(diagnosis));
-    requireHarm(third, diagnosis);
-
-    // Each repetition has other processes than its run, so that a process's id shows as noise too.
-    perturbed.ifPresent(
-        run -> List.of(first, third).forEach(original -> references.addRepetition(original, run)));
-    references.repeatRuns();
-    return findHarm(third)
-        .map(
-            harm ->
-                new ProofBuilder(context, references.createExperiment(third), harm, third).build());
-  }
-
-  /** A new report needs one reproduction on processes that no earlier run can have changed. */
-  private boolean needsRestart(Diagnosis diagnosis) throws IOException {
-    if (!options.recordedBuild
-        || options.provenCauses.containsAll(diagnosis, plan.liveSet().getOrigins())) {
-      return false;
-    }
-    return coldRun == null
-        || findSameHarm(coldRun, diagnosis)
-            .filter(
-                cold ->
-                    cold.resources().equals(diagnosis.resources())
-                        || !Collections.disjoint(cold.rootCauses(), diagnosis.rootCauses()))
-            .isEmpty();
-  }
-
-  private Optional<Diagnosis> findSameHarm(RunResult result, Diagnosis expected)
-      throws IOException {
-    return result.doubt() == null && references.judgeRun(result) instanceof Judgment.Harmful harmful
-        ? Optional.of(harmful.diagnosis()).filter(found -> found.harm() == expected.harm())
-        : Optional.empty();
-  }
-
-  private void requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
-    if (findSameHarm(repeated, expected).isEmpty()) {
-      throw runner.explainDivergence(
-          "The harm did not reproduce three times: " + expected.summary(),
-          "none: the services depend on an input that is not recorded");
-    }
-  }
-
   /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
   private void checkConflictReached() {
     // Another build may use other keys, but no access to such a store means that its hook is off.
@@ -299,9 +242,20 @@ final class Exploration {
               .orElse(
                   new Verdict.Inconclusive(
                       "In the sandbox, neither request reaches " + plan.contested().key(),
-                      "give the services in the catalog the settings and credentials that they need"));
+                      SETTINGS_REMEDY));
       throw runner.explainDivergence(doubt.reason(), doubt.remedy());
     }
+  }
+
+  /** Another build may use other keys. */
+  private boolean attemptsWrite() {
+    return references
+        .streamSteps()
+        .flatMap(step -> step.event().accesses().stream())
+        .anyMatch(
+            access ->
+                access.type() != AccessType.READ
+                    && (!options.recordedBuild || plan.isContested(access.resource().key())));
   }
 
   private Optional<Verdict.Inconclusive> findRejectedRequest() {

@@ -1,22 +1,14 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.clock.StepPath;
-import io.raceproof.protocol.config.Dependency;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
-import io.raceproof.protocol.event.KeyPattern;
-import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.Gate;
-import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.sandbox.Testbed;
-import io.raceproof.replay.stub.StubReplies;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,11 +34,13 @@ final class MoveFinder {
   private final Deliveries deliveries;
   private final Map<Integer, Event> unstartedRoots = new LinkedHashMap<>();
   private final RecordedTimeouts timeouts;
+  private final OutsideOrderCheck order;
+  private final CallMoves calls;
 
   /** The sleeps since the latest completed event, by the next step of their task. */
   private final Map<EventId, Integer> sleepCounts = new HashMap<>();
 
-  private Verdict.@Nullable Inconclusive doubt;
+  private boolean orderAmbiguous;
 
   MoveFinder(RunContext context, Schedule schedule, RunLog log) {
     this.context = context;
@@ -56,6 +50,8 @@ final class MoveFinder {
     plan = context.plan();
     deliveries = new Deliveries(context, log, schedule.actorOrder());
     timeouts = new RecordedTimeouts(context, log);
+    order = new OutsideOrderCheck(context, schedule, log, deliveries);
+    calls = new CallMoves(order, this::collectEvents);
     for (int rootIndex = 0; rootIndex < plan.actors().roots().size(); rootIndex++) {
       int actor = plan.actors().getRootActor(rootIndex);
       Event root = plan.actors().roots().get(rootIndex);
@@ -80,6 +76,12 @@ final class MoveFinder {
               + " in the sandbox",
           "run raceproof doctor: the request waits for something that is not watched");
     }
+    if (orderAmbiguous) {
+      return new Verdict.Inconclusive(
+          "Clock uncertainty leaves each request possibly waiting for the other",
+          "none: a later occurrence decides it");
+    }
+    Verdict.Inconclusive doubt = calls.getDoubt();
     return doubt == null && deliveries.hasUndeliveredRoot()
         ? new Verdict.Inconclusive(
             "No consumer in the sandbox polled for a recorded message",
@@ -114,7 +116,7 @@ final class MoveFinder {
             moves.add(
                 new Move(
                     actor,
-                    checkOutsideOrder(root),
+                    order.getReadiness(root),
                     () -> {
                       unstartedRoots.remove(actor);
                       testbed.injectEntry(root);
@@ -131,14 +133,14 @@ final class MoveFinder {
                 futile ? Move.Readiness.FUTILE : Move.Readiness.READY,
                 () -> releaseCommand(command)));
       } else if (gate instanceof Gate.Call call && isActive(log.findActor(call.event()))) {
-        moves.add(createCallMove(call));
+        moves.add(calls.createMove(call));
       } else if (gate instanceof Gate.Timer timer
           && isActive(log.findActor(timer))
           && (timer.kind() == Gate.Timer.Kind.SLEEP || timeouts.expiredInProduction(timer))) {
         moves.add(new Move(log.findActor(timer), getReadiness(timer), () -> releaseTimer(timer)));
       }
     }
-    moves.addAll(deliveries.listMoves(gates, this::checkOutsideOrder));
+    moves.addAll(deliveries.listMoves(gates, order::getReadiness));
     removeBusyWaits(moves);
     if (moves.size() == (schedule.mode() == Schedule.Mode.SUSPECT ? 0 : unstartedRoots.size())) {
       timeouts
@@ -149,12 +151,7 @@ final class MoveFinder {
                       new Move(
                           log.findActor(timer), Move.Readiness.READY, () -> releaseTimer(timer))));
     }
-    if (isOrderAmbiguous(moves)) {
-      doubt =
-          new Verdict.Inconclusive(
-              "Clock uncertainty leaves each request possibly waiting for the other",
-              "none: a later occurrence decides it");
-    }
+    orderAmbiguous |= OutsideOrderCheck.isOrderAmbiguous(moves);
     return moves;
   }
 
@@ -186,18 +183,6 @@ final class MoveFinder {
                 && waitingActors.contains(move.actor()));
   }
 
-  /** Whether the run can only go on by breaking one of several orders that may have been real. */
-  private static boolean isOrderAmbiguous(List<Move> moves) {
-    return moves.stream()
-            .allMatch(move -> move.readiness().compareTo(Move.Readiness.POSSIBLY_ORDERED) >= 0)
-        && moves.stream()
-                .filter(move -> move.readiness() == Move.Readiness.POSSIBLY_ORDERED)
-                .map(Move::actor)
-                .distinct()
-                .count()
-            > 1;
-  }
-
   /** A request whose branches are the actors can only answer if all of them run. */
   private Optional<Event> findUnansweredRoot() {
     List<Event> roots = plan.actors().roots();
@@ -224,130 +209,6 @@ final class MoveFinder {
     timeouts.fireExpiriesBefore(command);
     log.addRelease(command, RunStep.Execution.LIVE);
     testbed.releaseGate(gate);
-  }
-
-  private Move createCallMove(Gate.Call gate) {
-    Event call = gate.event();
-    int actor = log.findActor(call);
-    Optional<Event> counterpart = context.counterparts().findRecorded(log.peekKey(call));
-    if (plan.liveSet().isForwarded(call)) {
-      return new Move(
-          actor,
-          log.isSpinning(call) ? Move.Readiness.FUTILE : Move.Readiness.READY,
-          () -> forwardCall(gate, counterpart));
-    }
-    Optional<StubReplies.Reply> reply =
-        StubReplies.findReply(
-            plan,
-            call,
-            counterpart,
-            StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
-    if (schedule.perturbed()) {
-      // The perturbation alters generated arguments, but the run must follow its original.
-      reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
-    } else if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
-        || (reply.isEmpty() && addUnrecordedCallee(call))) {
-      throw new LiveSetGrewException(Events.describeRoute(call));
-    }
-    StubReplies.Reply found =
-        reply.orElseThrow(
-            () ->
-                new SandboxException(
-                    new Verdict.Inconclusive(
-                        "The recording has no reply to "
-                            + Events.describeRoute(call)
-                            + " with the arguments that "
-                            + call.origin().service()
-                            + " sends in this schedule",
-                        "add the callee to services, or wait for an occurrence in which production takes this path",
-                        OperationQuery.ofCall(call))));
-    return new Move(
-        actor,
-        checkOutsideOrder(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
-        () -> answerCall(gate, found));
-  }
-
-  private boolean addUnrecordedCallee(Event call) {
-    return Events.findDependencyKind(call, plan.declarations()) != Dependency.Kind.EFFECT
-        && testbed
-            .findService(call.operation().target())
-            .map(service -> plan.liveSet().addUnrecordedCallee(call, service))
-            .orElse(false);
-  }
-
-  private void forwardCall(Gate.Call gate, Optional<Event> counterpart) {
-    Event call = gate.event();
-    log.addRelease(call, RunStep.Execution.LIVE);
-    testbed.forwardCall(
-        gate,
-        counterpart
-            .flatMap(plan.recording()::findCalleeEntry)
-            .orElseGet(
-                () ->
-                    Events.moveEntry(
-                        plan.liveSet().findLiveEntry(call).orElseThrow(),
-                        call.position().traceId(),
-                        call.getPath().appendStep(0))));
-    if (counterpart
-        .filter(recorded -> recorded.operation().completion() == Completion.TIMED_OUT)
-        .isPresent()) {
-      collectEvents();
-      if (log.getCompletedSteps().stream()
-          .noneMatch(step -> step.event().getId().equals(call.getId()))) {
-        testbed.failCall(gate, Completion.TIMED_OUT);
-      }
-    }
-  }
-
-  private void answerCall(Gate.Call gate, StubReplies.Reply reply) {
-    Event call = gate.event();
-    RecordedRequest request = RecordedRequest.decode(call.operation().request());
-    if (reply.borrowed()
-        && schedule.mode() == Schedule.Mode.SUSPECT
-        && Events.findDependencyKind(call, plan.declarations()) == Dependency.Kind.OPAQUE) {
-      doubt =
-          new Verdict.Inconclusive(
-              "The schedule borrows a reply from "
-                  + Events.describeRoute(call)
-                  + ", which may grant a lock or a claim only once",
-              "dependencies: [{match: \""
-                  + request.method()
-                  + " *"
-                  + KeyPattern.inferPattern(request.getPath()).replace(KeyPattern.PLACEHOLDER, "*")
-                  + "\", kind: query}] (or kind: effect)");
-    }
-    log.addRelease(
-        call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);
-    Operation recorded = reply.recordedCall().operation();
-    if (recorded.completion() == Completion.REPLIED) {
-      testbed.answerCall(gate, recorded.response());
-    } else {
-      testbed.failCall(
-          gate,
-          recorded.completion() == Completion.TIMED_OUT ? Completion.TIMED_OUT : Completion.FAILED);
-    }
-  }
-
-  private Move.Readiness checkOutsideOrder(Event input) {
-    if (schedule.mode() != Schedule.Mode.SUSPECT) {
-      return Move.Readiness.READY;
-    }
-    return context.outsideOrder().listEdges(input).stream()
-        .filter(edge -> !hasGoneOut(edge.output()))
-        .map(edge -> edge.certain() ? Move.Readiness.ORDERED : Move.Readiness.POSSIBLY_ORDERED)
-        .max(Comparator.naturalOrder())
-        .orElse(Move.Readiness.READY);
-  }
-
-  /** A call has gone out as soon as it waits at its gate. */
-  private boolean hasGoneOut(Event output) {
-    String stepKey = context.counterparts().getStepKey(output);
-    return log.hasPerformed(stepKey)
-        || (Events.isDelivery(output) && deliveries.hasStarted(output))
-        || testbed.listGates().stream()
-            .anyMatch(
-                gate ->
-                    gate instanceof Gate.Call call && log.peekKey(call.event()).equals(stepKey));
   }
 
   /** Such a command goes last, so that preempting it holds back no other branch of its actor. */

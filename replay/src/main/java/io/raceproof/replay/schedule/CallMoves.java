@@ -1,0 +1,147 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.oracle.Remedies;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.run.RunStep;
+import io.raceproof.replay.sandbox.Gate;
+import io.raceproof.replay.sandbox.SandboxException;
+import io.raceproof.replay.sandbox.Testbed;
+import io.raceproof.replay.stub.StubReplies;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards the calls of one run to live services, or answers them from the recording. Not
+ * thread-safe.
+ */
+final class CallMoves {
+  private final RunContext context;
+  private final Testbed testbed;
+  private final ReplayPlan plan;
+  private final Schedule schedule;
+  private final RunLog log;
+  private final OutsideOrderCheck order;
+  private final Runnable eventCollection;
+  private Verdict.@Nullable Inconclusive doubt;
+
+  /** {@code eventCollection} logs the events that have completed. */
+  CallMoves(OutsideOrderCheck order, Runnable eventCollection) {
+    this.order = order;
+    this.eventCollection = eventCollection;
+    context = order.context();
+    schedule = order.schedule();
+    log = order.log();
+    testbed = context.testbed();
+    plan = context.plan();
+  }
+
+  Verdict.@Nullable Inconclusive getDoubt() {
+    return doubt;
+  }
+
+  Move createMove(Gate.Call gate) {
+    Event call = gate.event();
+    int actor = log.findActor(call);
+    Optional<Event> counterpart = context.counterparts().findRecorded(log.peekKey(call));
+    if (plan.liveSet().isForwarded(call)) {
+      return new Move(
+          actor,
+          log.isSpinning(call) ? Move.Readiness.FUTILE : Move.Readiness.READY,
+          () -> forwardCall(gate, counterpart));
+    }
+    Optional<StubReplies.Reply> reply =
+        StubReplies.findReply(
+            plan,
+            call,
+            counterpart,
+            StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
+    if (schedule.perturbed()) {
+      // The perturbation alters generated arguments, but the run must follow its original.
+      reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
+    } else if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
+        || (reply.isEmpty() && addUnrecordedCallee(call))) {
+      throw new LiveSetGrewException(Events.describeRoute(call));
+    }
+    StubReplies.Reply found =
+        reply.orElseThrow(
+            () ->
+                new SandboxException(
+                    new Verdict.Inconclusive(
+                        "The recording has no reply to "
+                            + Events.describeRoute(call)
+                            + " with the arguments that "
+                            + call.origin().service()
+                            + " sends in this schedule",
+                        "add the callee to services, or wait for an occurrence in which production takes this path",
+                        OperationQuery.ofCall(call))));
+    return new Move(
+        actor,
+        order.getReadiness(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
+        () -> answerCall(gate, found));
+  }
+
+  private boolean addUnrecordedCallee(Event call) {
+    return Events.findDependencyKind(call, plan.declarations()) != Dependency.Kind.EFFECT
+        && testbed
+            .findService(call.operation().target())
+            .map(service -> plan.liveSet().addUnrecordedCallee(call, service))
+            .orElse(false);
+  }
+
+  private void forwardCall(Gate.Call gate, Optional<Event> counterpart) {
+    Event call = gate.event();
+    log.addRelease(call, RunStep.Execution.LIVE);
+    testbed.forwardCall(
+        gate,
+        counterpart
+            .flatMap(plan.recording()::findCalleeEntry)
+            .orElseGet(
+                () ->
+                    Events.moveEntry(
+                        plan.liveSet().findLiveEntry(call).orElseThrow(),
+                        call.position().traceId(),
+                        call.getPath().appendStep(0))));
+    if (counterpart
+        .filter(recorded -> recorded.operation().completion() == Completion.TIMED_OUT)
+        .isPresent()) {
+      eventCollection.run();
+      if (log.getCompletedSteps().stream()
+          .noneMatch(step -> step.event().getId().equals(call.getId()))) {
+        testbed.failCall(gate, Completion.TIMED_OUT);
+      }
+    }
+  }
+
+  private void answerCall(Gate.Call gate, StubReplies.Reply reply) {
+    Event call = gate.event();
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    if (reply.borrowed()
+        && schedule.mode() == Schedule.Mode.SUSPECT
+        && Events.findDependencyKind(call, plan.declarations()) == Dependency.Kind.OPAQUE) {
+      doubt =
+          new Verdict.Inconclusive(
+              "The schedule borrows a reply from "
+                  + Events.describeRoute(call)
+                  + ", which may grant a lock or a claim only once",
+              Remedies.declareQuery(request));
+    }
+    log.addRelease(
+        call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);
+    Operation recorded = reply.recordedCall().operation();
+    if (recorded.completion() == Completion.REPLIED) {
+      testbed.answerCall(gate, recorded.response());
+    } else {
+      testbed.failCall(
+          gate,
+          recorded.completion() == Completion.TIMED_OUT ? Completion.TIMED_OUT : Completion.FAILED);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.sandbox.Gate;
+import java.util.Comparator;
+import java.util.List;
+
+/** Applies the plan's outside order to one run. Not thread-safe. */
+record OutsideOrderCheck(RunContext context, Schedule schedule, RunLog log, Deliveries deliveries) {
+  /** Returns whether the recorded root entry or call {@code input} may start or be answered. */
+  Move.Readiness getReadiness(Event input) {
+    if (schedule.mode() != Schedule.Mode.SUSPECT) {
+      return Move.Readiness.READY;
+    }
+    return context.outsideOrder().listEdges(input).stream()
+        .filter(edge -> !hasGoneOut(edge.output()))
+        .map(edge -> edge.certain() ? Move.Readiness.ORDERED : Move.Readiness.POSSIBLY_ORDERED)
+        .max(Comparator.naturalOrder())
+        .orElse(Move.Readiness.READY);
+  }
+
+  /** Whether the run can only go on by breaking one of several orders that may have been real. */
+  static boolean isOrderAmbiguous(List<Move> moves) {
+    return moves.stream()
+            .allMatch(move -> move.readiness().compareTo(Move.Readiness.POSSIBLY_ORDERED) >= 0)
+        && moves.stream()
+                .filter(move -> move.readiness() == Move.Readiness.POSSIBLY_ORDERED)
+                .map(Move::actor)
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /** A call has gone out as soon as it waits at its gate. */
+  private boolean hasGoneOut(Event output) {
+    String stepKey = context.counterparts().getStepKey(output);
+    return log.hasPerformed(stepKey)
+        || (Events.isDelivery(output) && deliveries.hasStarted(output))
+        || context.testbed().listGates().stream()
+            .anyMatch(
+                gate ->
+                    gate instanceof Gate.Call call && log.peekKey(call.event()).equals(stepKey));
+  }
+}
