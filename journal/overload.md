@@ -39,7 +39,7 @@ Each row removes one mechanism from a build that had all. Means of 12 seeds: ack
 
 Short slices did not raise the means. They were kept because 4 of 24 histories at 6x and 3x failed without them, against 1 with them.
 That is weak evidence; the reasoning is that events recorded past the point of being timely only lengthen the next pause. Holding a
-refused batch's priority for 0.7 or 1.5 s instead of 0.15 s cost about 8 and 10 points at 2x.
+refused batch's priority for 0.7 or 1.5 s instead of 0.15 s cost about 10 points at 2x.
 
 A wrong goal: complete candidates at a uniform 10x on every seed. Sealing one window takes 1.25 s of traffic, which at 90% efficiency
 arrives after 14 of the 16 s allowed. About half of the seeds manage it, and no ordering fixed the rest. The test requires them up to 6x.

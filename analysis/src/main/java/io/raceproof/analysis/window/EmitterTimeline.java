@@ -189,8 +189,12 @@ final class EmitterTimeline {
     return defects.getDefects();
   }
 
-  void removeBefore(long micros) {
+  void setDeletedBefore(long micros) {
     removedBeforeMicros = Math.max(removedBeforeMicros, micros);
+  }
+
+  void removeBefore(long micros) {
+    setDeletedBefore(micros);
     gaps.removeBefore(micros);
     batches.removeLateBatchesBefore(micros);
   }

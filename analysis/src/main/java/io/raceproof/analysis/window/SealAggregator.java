@@ -131,6 +131,11 @@ public final class SealAggregator {
     timelines.values().forEach(timeline -> timeline.removeBefore(micros));
   }
 
+  /** Makes the ledger count the batches that are absent before {@code micros} as analyzed. */
+  public void setDeletedBefore(long micros) {
+    timelines.values().forEach(timeline -> timeline.setDeletedBefore(micros));
+  }
+
   public List<EmitterProgress> listProgress() {
     return timelines.values().stream()
         .map(EmitterTimeline::findProgress)

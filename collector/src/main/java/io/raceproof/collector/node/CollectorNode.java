@@ -238,6 +238,12 @@ public final class CollectorNode {
             - settings.getRetentionMicros()
             + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
+    // A witness from an old disk can move retainedMicros back before what is already deleted.
+    long deletedMicros =
+        Math.min(
+            peers.getMaximum(PeerMessage.Progress::deletedThroughMicros),
+            peers.getMinimum(PeerMessage.Progress::sealedMicros) - settings.getRetentionMicros());
+    owner.getSeals().setDeletedBefore(deletedMicros + recoveryMicros / 2);
     // After a restart, peers that are still starting may hold the other half of a race.
     long now = scheduler.getMonotonicMicros();
     if (!peers.isReplaying()) {
