@@ -78,4 +78,26 @@ class MembershipChangeTest {
     assertThat(cluster.history.listCompleteKeyHashes())
         .containsAll(simulation.workload.races.stream().map(Workload.Race::keyHash).toList());
   }
+
+  @Test
+  void ledgerIgnoresHolesBesideTheExpiredBatchesOfAStaleDisk() {
+    simulation.startRaces();
+    cluster.queue.runFor(10 * SECOND);
+    SimulatedCollector collector = cluster.collectors.get(0);
+    SimulatedDisk snapshot = collector.getDisk().createSnapshot();
+    cluster.queue.runFor(SimulatedCluster.SETTINGS.getRetentionMicros() + 5 * SECOND);
+
+    cluster.controller.setAccepting(false);
+    collector.losePower();
+    collector.installDisk(snapshot);
+    collector.startProcess();
+    cluster.queue.runFor(5 * SECOND);
+    simulation.stopRaces();
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.emitters)
+        .map(emitter -> cluster.controller.findProgress(emitter.origin.emitterId()).orElseThrow())
+        .allMatch(progress -> progress.analyzedEvents() == progress.ledger().acknowledged());
+    cluster.controller.setAccepting(true);
+  }
 }

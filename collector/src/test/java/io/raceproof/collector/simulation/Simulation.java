@@ -38,6 +38,10 @@ final class Simulation {
     scheduleRace();
   }
 
+  void stopRaces() {
+    racing = false;
+  }
+
   /** Runs races under random faults, and returns the checked history. */
   History runRandomFaults() {
     FaultInjector injector = new FaultInjector(cluster);
@@ -85,7 +89,7 @@ final class Simulation {
 
   /** Stops the races, lets the cluster settle, and returns the checked history. */
   History finishHistory() {
-    racing = false;
+    stopRaces();
     cluster.queue.runFor(SETTLE_MICROS);
     new PromiseChecker(cluster).checkHistory(workload.races);
     return cluster.history;
