@@ -57,7 +57,14 @@ final class LoadOptions {
     return isFixedBuild ? Build.FIXED : Build.BUGGY;
   }
 
+  @Option(
+      names = "--drain-seconds",
+      paramLabel = "S",
+      description = "Trials still running this long after --seconds count as failed. Default: 600.")
+  int drainSeconds = 600;
+
   LoadGenerator.Share buildShare(Topology topology, int hostIndex) {
+    Ranges.requireInRange("--drain-seconds", drainSeconds, 1, 1_000_000);
     Ranges.requireInRange("--host-index", hostIndex, 0, topology.hosts().size() - 1);
     Ranges.requireInRange("--seconds", seconds, 1, 1_000_000);
     Ranges.requireInRange("--races-from", racesFromSeconds, 0, seconds - 1);
@@ -78,7 +85,8 @@ final class LoadOptions {
             hotRate,
             hotLineCount,
             Duration.ofSeconds(racesFromSeconds),
-            jobLatency),
+            jobLatency,
+            Duration.ofSeconds(drainSeconds)),
         isFixedBuild);
   }
 }

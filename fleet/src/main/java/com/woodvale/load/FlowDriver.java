@@ -10,12 +10,15 @@ import com.woodvale.store.Redis;
 import com.woodvale.util.OpenLoop;
 import com.woodvale.util.Threads;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,8 @@ final class FlowDriver {
             : profile.trialRate();
     int permitCount = isExclusive ? 1 : MAX_TRIALS_IN_FLIGHT;
     Semaphore permits = new Semaphore(permitCount);
+    Duration extension =
+        Collections.min(List.of(MAX_EXTENSION, profile.drainTimeout().dividedBy(2)));
     long startNanos = System.nanoTime();
     // A random phase keeps the flows' arrivals from coinciding.
     Threads.sleepMillis((long) (random.nextDouble() * Math.min(2000, 1000 / rate)));
@@ -89,7 +94,7 @@ final class FlowDriver {
             System.nanoTime() - startNanos
                 < profile
                     .duration()
-                    .plus(isHarmOutstanding() ? MAX_EXTENSION : Duration.ZERO)
+                    .plus(isHarmOutstanding() ? extension : Duration.ZERO)
                     .toNanos(),
         index -> {
           if (!permits.tryAcquire()) {
@@ -113,7 +118,22 @@ final class FlowDriver {
                     }
                   });
         });
-    permits.acquireUninterruptibly(permitCount);
+    long deadlineNanos = startNanos + profile.duration().plus(profile.drainTimeout()).toNanos();
+    try {
+      if (!permits.tryAcquire(
+          permitCount, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        recordFailures(
+            permitCount - permits.availablePermits(), "no result within --drain-seconds");
+      }
+    } catch (InterruptedException e) {
+      throw Threads.wrapInterrupt(e);
+    }
+  }
+
+  private void recordFailures(int count, String description) {
+    if (failedCount.getAndAdd(count) == 0) {
+      firstFailure = description;
+    }
   }
 
   /** Until a bug has done harm once, all its trials are contended and its run is extended. */
@@ -126,9 +146,7 @@ final class FlowDriver {
       trial.runWorkload(scenario);
       completedCount.incrementAndGet();
     } catch (RuntimeException e) {
-      if (failedCount.getAndIncrement() == 0) {
-        firstFailure = e.toString();
-      }
+      recordFailures(1, e.toString());
     }
   }
 

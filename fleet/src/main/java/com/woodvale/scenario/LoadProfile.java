@@ -12,6 +12,7 @@ import java.time.Duration;
  *     divided
  * @param racesFrom the time before which no trial is contended
  * @param jobLatency the time between a scheduled job's read and its write
+ * @param drainTimeout the time after {@code duration} from which unfinished trials count as failed
  */
 public record LoadProfile(
     Duration duration,
@@ -20,7 +21,8 @@ public record LoadProfile(
     double hotRate,
     int hotLineCount,
     Duration racesFrom,
-    Duration jobLatency) {
+    Duration jobLatency,
+    Duration drainTimeout) {
   double getHotRequestRate() {
     return hotRate / hotLineCount;
   }
