@@ -78,10 +78,6 @@ public final class Command {
     return task;
   }
 
-  public Site getSite() {
-    return site;
-  }
-
   /** Returns a future that completes when the command may be sent: at once in record mode. */
   public CompletableFuture<Void> gate(Operation pending, List<Access> accesses) {
     Backend backend = AgentRuntime.getBackend();

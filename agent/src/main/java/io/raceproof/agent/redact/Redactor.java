@@ -23,13 +23,8 @@ public final class Redactor {
   private final @Nullable Tokenizer tokenizer;
   private final FieldValues fields;
   private final FieldValues claims;
-  private final FieldValues loginTokenFields;
-
-  /** Fields that are redacted only if their value is opaque, and then throughout the entry. */
-  private final FieldValues tokenFields;
-
-  private final SecretScanner loginScanner;
-  private final SecretScanner scanner;
+  private final TokenFields loginTokenFields;
+  private final TokenFields tokenFields;
   private final FetchedCredentials fetched;
   private final EntryCredentials credentials;
 
@@ -48,12 +43,11 @@ public final class Redactor {
             "cvv",
             "cvc"));
     fields = new FieldValues(names);
-    scanner = new SecretScanner(TokenFields.joinNames(names, TokenFields.NAMES));
-    loginScanner = new SecretScanner(TokenFields.joinNames(names, TokenFields.LOGIN_NAMES));
+    tokenFields = TokenFields.create(names, false);
+    loginTokenFields = TokenFields.create(names, true);
     names.addAll(List.of("token", "secret", "credentials"));
     claims = new FieldValues(names);
-    tokenFields = new FieldValues(TokenFields.NAMES);
-    loginTokenFields = new FieldValues(TokenFields.LOGIN_NAMES);
+
     fetched = new FetchedCredentials();
     credentials = new EntryCredentials(fetched);
   }
@@ -63,8 +57,7 @@ public final class Redactor {
     fields = base.fields;
     claims = base.claims;
     fetched = base.fetched;
-    loginScanner = base.loginScanner;
-    scanner = login ? loginScanner : base.scanner;
+
     loginTokenFields = base.loginTokenFields;
     tokenFields = login ? loginTokenFields : base.tokenFields;
     credentials = new EntryCredentials(path);
@@ -121,7 +114,7 @@ public final class Redactor {
       tokenizer.replaceText(key, sessionIdIndex, key.length);
       return key;
     }
-    long matches = scanner.scanText(value);
+    long matches = tokenFields.scanner().scanText(value);
     return credentials.replaceOccurrences(
         value,
         (matches & SecretScanner.ANY_MASK) == 0 ? value : redactMatches(value, matches, tokenizer));
@@ -135,14 +128,14 @@ public final class Redactor {
     }
     return credentials.addDifferences(
         withoutJwts,
-        tokenFields.redact(withoutJwts, tokenizer),
+        tokenFields.values().redact(withoutJwts, tokenizer),
         EntryCredentials.Source.FIELD,
         redactFieldsAndCards(withoutJwts, fields, tokenizer));
   }
 
   /** Recognizes the token of a login whose {@code responseBody} consists of nothing else. */
   public void addBareToken(byte[] responseBody) {
-    if (tokenFields == loginTokenFields && TokenFields.isBareToken(responseBody)) {
+    if (tokenFields.login() && TokenFields.isBareToken(responseBody)) {
       redactField("token", responseBody);
     }
   }
@@ -175,13 +168,14 @@ public final class Redactor {
 
   /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */
   public byte[] redactField(String name, byte[] value) {
-    if (tokenizer == null || !(fields.containsName(name) || tokenFields.containsName(name))) {
+    if (tokenizer == null
+        || !(fields.containsName(name) || tokenFields.values().containsName(name))) {
       return redactValue(value);
     }
     byte[] withoutJwts = redactJwts(value, tokenizer);
     byte[] result = withoutJwts.clone();
     tokenizer.replaceText(result, 0, result.length);
-    if (tokenFields.containsName(name)) {
+    if (tokenFields.values().containsName(name)) {
       byte[] withoutTokens =
           credentials.addDifferences(
               withoutJwts, result, EntryCredentials.Source.FIELD, redactValue(value));

@@ -6,9 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** The names under which bodies, queries, hashes and rows carry bearer and session tokens. */
-final class TokenFields {
-  static final List<String> NAMES =
+/**
+ * The fields in which bodies, queries, hashes and rows carry bearer and session tokens. Such a
+ * value is redacted only if it is opaque, and then throughout its entry.
+ *
+ * @param scanner also finds the fields that are always redacted
+ */
+record TokenFields(FieldValues values, SecretScanner scanner, boolean login) {
+  private static final List<String> NAMES =
       List.of(
           "token",
           "access_token",
@@ -28,7 +33,8 @@ final class TokenFields {
           "api_key");
 
   /** Outside a login, a session is as likely to be a business object whose id others record. */
-  static final List<String> LOGIN_NAMES = joinNames(NAMES, List.of("session", "session_id", "sid"));
+  private static final List<String> LOGIN_NAMES =
+      joinNames(NAMES, List.of("session", "session_id", "sid"));
 
   private static final String[] LOGIN_WORDS = {
     "login", "logon", "signin", "sign-in", "sign_in", "signup", "authenticate", "auth/"
@@ -36,7 +42,11 @@ final class TokenFields {
 
   private static final Pattern BARE_TOKEN = Pattern.compile("[\\w.~+/=-]+");
 
-  private TokenFields() {}
+  static TokenFields create(List<String> alwaysRedactedNames, boolean login) {
+    List<String> names = login ? LOGIN_NAMES : NAMES;
+    return new TokenFields(
+        new FieldValues(names), new SecretScanner(joinNames(alwaysRedactedNames, names)), login);
+  }
 
   static boolean isLogin(String method, String path) {
     String lowerPath = path.toLowerCase(Locale.ROOT);
@@ -51,7 +61,7 @@ final class TokenFields {
     return BARE_TOKEN.matcher(new String(body, StandardCharsets.ISO_8859_1)).matches();
   }
 
-  static List<String> joinNames(List<String> names, List<String> addedNames) {
+  private static List<String> joinNames(List<String> names, List<String> addedNames) {
     List<String> extended = new ArrayList<>(names);
     extended.addAll(addedNames);
     return extended;
