@@ -249,7 +249,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         scenarioViolations.addAll(
             scenario.runScenario(new Deployment(cluster, clients, races, reports, random)));
         awaitSettling(clients);
-        reports.rerunReports(random);
+        scenarioViolations.addAll(reports.rerunReports(random));
         PlantedSecrets.findLeakingLogs(directory).forEach(clients.recorder()::addLeak);
         return clients.recorder().takeSnapshot();
       }

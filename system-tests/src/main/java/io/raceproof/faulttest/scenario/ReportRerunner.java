@@ -1,10 +1,12 @@
 package io.raceproof.faulttest.scenario;
 
+import io.raceproof.faulttest.check.Violation;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Trace;
@@ -38,11 +40,20 @@ public final class ReportRerunner {
     this.configurationFile = configurationFile;
   }
 
-  /** Opens the bundle of every report, and reruns the saved bundles and a random sample. */
-  public void rerunReports(Random random) throws IOException {
+  /**
+   * Opens the bundle of every report, and reruns the saved bundles and a random sample. Returns a
+   * violation for the first bundle that does not open.
+   */
+  public List<Violation> rerunReports(Random random) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Finding report : listReports()) {
-      files.add(exportBundle(report, ""));
+      try {
+        files.add(exportBundle(report, ""));
+      } catch (IOException | FormatException e) {
+        return List.of(
+            Violation.Rule.REPORTS_RERUN.createViolation(
+                "cannot open the bundle of " + report.id() + ": " + e));
+      }
     }
     Collections.shuffle(files, random);
     files.addAll(0, savedBundles);
@@ -64,6 +75,7 @@ public final class ReportRerunner {
                   bundle.proof().schedule().size(),
                   countMismatches(bundle.candidate())));
     }
+    return List.of();
   }
 
   /** Exports a report now for a rerun at the end, and returns whether there is one. */
