@@ -106,3 +106,7 @@ a set, or the same invoice number, had no named harm, and now have a rule. A sta
 
 A request with a pipeline of 100 decrements kept the oracle busy for over 90 s: every pair of a lost and a harmful write recomputed which
 actors were refused. Those answers are now cached, and a loop is represented by its first and last write.
+
+Thirty-four correct designs that look racy, such as write-then-verify, generation keys and sagas, gave two reports. In one the loser
+stores its refusal with the command that stores a success; a request that stores what it stores when it goes second now counts as aware.
+The other is still reported: two requests both pick the less loaded of two shards, which looks exactly like two requests past one limit.

@@ -22,7 +22,20 @@ public final class PreImageProbe {
   private static final int MAX_FIELD_COUNT = 16;
   private static final int MAX_FIELD_LENGTH = 256;
   private static final Set<String> BLIND_WRITES =
-      Set.of("SET", "SETEX", "PSETEX", "MSET", "HSET", "HMSET", "ZADD", "DEL", "UNLINK", "RENAME");
+      Set.of(
+          "SET",
+          "SETEX",
+          "PSETEX",
+          "MSET",
+          "HSET",
+          "HMSET",
+          "ZADD",
+          "DEL",
+          "UNLINK",
+          "RENAME",
+          "ZREMRANGEBYSCORE",
+          "ZREMRANGEBYRANK");
+  private static final Set<String> INDEX_RANGES = Set.of("LRANGE", "ZRANGE", "ZREVRANGE");
   private static final Bytes SCRIPT =
       Bytes.ofUtf8(
           """
@@ -55,12 +68,20 @@ public final class PreImageProbe {
   /** Whether the reply to {@code command} depends on values that it does not reveal. */
   public static boolean isOpaqueRead(RedisCommand command) {
     // In another order, a peek returns the element behind the recorded one.
-    if (command.name().equals("LINDEX")) {
+    if (isPeek(command)) {
       return true;
     }
     CommandSpec spec = CommandTable.findSpec(command);
     AccessType type = spec == null || !spec.opaque() ? null : spec.presumedType();
     return type != null && type.isRead();
+  }
+
+  private static boolean isPeek(RedisCommand command) {
+    return command.name().equals("LINDEX")
+        || (command.name().startsWith("Z") && command.hasKeyword("LIMIT", 3))
+        || (INDEX_RANGES.contains(command.name())
+            && command.arguments().size() >= 3
+            && command.getArgument(1).equals(command.getArgument(2)));
   }
 
   /** Whether {@code command} destroys a value without revealing it. */

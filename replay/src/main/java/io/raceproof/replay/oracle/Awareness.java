@@ -163,7 +163,8 @@ final class Awareness {
         || (actual.getType() == AccessType.UPDATE && !sameReply);
   }
 
-  private static Set<String> collectCommands(MaskedRun run, int actor) {
+  /** Collects the actor's overwrites and inserts, with their values. */
+  static Set<String> collectCommands(MaskedRun run, int actor) {
     return run.streamWrites(actor)
         .filter(write -> write.isOverwrite() || InsertedRows.isInsert(write))
         .map(run::maskCommand)

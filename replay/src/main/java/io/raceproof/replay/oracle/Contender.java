@@ -2,6 +2,7 @@ package io.raceproof.replay.oracle;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * An actor that was unaware of another in the suspect run, beside what it does when it follows that
@@ -25,6 +26,12 @@ record Contender(
     MaskedRun baseline = awareness.findBaseline(actor, other).orElse(null);
     MaskedRun after = comparison.findRunAfter(actor, other).orElse(null);
     if (baseline == null || after == null) {
+      return Optional.empty();
+    }
+    Set<String> commands = Awareness.collectCommands(comparison.suspect(), actor);
+    if (commands.equals(Awareness.collectCommands(after, actor))
+        && !commands.equals(Awareness.collectCommands(baseline, actor))) {
+      // It stores exactly what it stores when it follows, so it noticed the other.
       return Optional.empty();
     }
     Behavior leading = awareness.getBehavior(baseline, actor);

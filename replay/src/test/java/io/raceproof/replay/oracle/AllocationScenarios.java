@@ -28,6 +28,16 @@ final class AllocationScenarios {
                   client.set("result:" + takeItem(client), "done");
                   return "ok";
                 }),
+        ModelScenario.createTwin("loser of the decrement joins a waiting list")
+            .withValue("seats", 1)
+            .withRequests(
+                "/book?user=",
+                USERS,
+                (client, user) -> {
+                  boolean won = client.getNumber("seats") > 0 && client.increment("seats", -1) >= 0;
+                  client.set("ticket:" + user, won ? "issued" : "waiting");
+                  return "ok";
+                }),
         ModelScenario.createBug("one number for two invoices", Harm.STALE_CHECK)
             .withValue("sequence", 1000)
             .withRequests(
