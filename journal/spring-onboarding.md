@@ -66,4 +66,4 @@ content. A per-request set is deterministic, but by itself cannot cover the requ
 
 ## Not solved
 
-Login is `inconclusive`, because the redacted password does not match the stored hash.
+The race on a bean's field. Login was `inconclusive` until [password matches were recorded](public-applications.md).

@@ -39,6 +39,10 @@ final class LineWriter {
   }
 
   private void appendField(String text) {
+    if (text.indexOf('\t') < 0 && text.indexOf('\n') < 0 && text.indexOf(ESCAPE) < 0) {
+      output.append(text).append('\t');
+      return;
+    }
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character == '\t' || character == '\n' || character == ESCAPE) {

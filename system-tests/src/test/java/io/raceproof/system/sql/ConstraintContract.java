@@ -80,16 +80,23 @@ abstract class ConstraintContract extends SeedingContract {
         .containsExactly("the recording does not show production's constraints on table notes");
   }
 
-  @Test
-  void refusalThatTheSandboxDoesNotRepeatRaisesADoubt() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false, error 23505", "true, 0 rows"})
+  void refusalThatTheSandboxDoesNotRepeatRaisesADoubt(boolean ignoresDuplicates, String result)
+      throws Exception {
+    String conditional =
+        product.equals("postgresql")
+            ? INSERT + " ON CONFLICT DO NOTHING"
+            : INSERT.replace("INTO", "IGNORE INTO");
+    String insert = ignoresDuplicates ? conditional : INSERT;
     execute(production, "ALTER TABLE notes ADD CONSTRAINT added UNIQUE (customer_id)");
-    List<Event> recorded = recordRequest(production, INSERT, INSERT);
+    List<Event> recorded = recordRequest(production, insert, insert);
     execute(production, "ALTER TABLE notes DROP CONSTRAINT added");
 
-    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, INSERT, INSERT)))
+    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, insert, insert)))
         .map(UnknownRead::reason)
         .containsExactly(
-            "production refused `" + INSERT + "` with SQLSTATE 23505, but the sandbox accepts it");
+            "production refused `" + insert + "` (" + result + "), but the sandbox accepts it");
   }
 
   private SchemaConstraints readConstraints() throws SQLException {

@@ -9,6 +9,7 @@ import io.raceproof.replay.store.Seed;
 import io.raceproof.replay.store.UnknownRead;
 import io.raceproof.replay.store.sql.SqlDriver;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +121,22 @@ abstract class SeedingContract extends RecordingContract {
             seed.findUnknownReads(
                 recordRequest(sandbox, "SELECT count(*) FROM stock WHERE sku = 'B'")))
         .hasSize(1);
+  }
+
+  @Test
+  void rowThatOnlyALaterCountShowsIsNotSeeded() throws Exception {
+    String count = "SELECT count(*) FROM orders WHERE customer_id = 5";
+    List<Event> recorded = new ArrayList<>(recordRequest(production, count));
+    execute(production, "INSERT INTO orders VALUES (1004, 5, 1, 'open', false)");
+    recorded.addAll(
+        recordRequest(production, "SELECT count(id) FROM orders WHERE customer_id = 5"));
+
+    deriveSeed(recorded);
+
+    assertThat(describeResults(recordRequest(sandbox, count)))
+        .singleElement()
+        .asString()
+        .endsWith("=3)");
   }
 
   @Test

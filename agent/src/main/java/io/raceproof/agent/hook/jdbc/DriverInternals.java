@@ -8,10 +8,13 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** What JDBC does not offer, through each driver's own members. Thread-safe. */
 final class DriverInternals {
   private static final Map<Class<?>, Optional<Rewinder>> REWINDERS = new ConcurrentHashMap<>();
+
+  private static final Map<Class<?>, Optional<Method>> STATE_GETTERS = new ConcurrentHashMap<>();
 
   private DriverInternals() {}
 
@@ -28,16 +31,21 @@ final class DriverInternals {
   /** Whether PostgreSQL will answer a commit by rolling back, which its driver does not report. */
   static boolean isTransactionAborted(Connection connection) {
     try {
-      return connection.getClass().getName().startsWith("org.postgresql.")
-          && connection
-              .getClass()
-              .getMethod("getTransactionState")
-              .invoke(connection)
-              .toString()
-              .equals("FAILED");
+      Optional<Method> getState =
+          STATE_GETTERS.computeIfAbsent(connection.getClass(), DriverInternals::findStateGetter);
+      return getState.isPresent() && getState.get().invoke(connection).toString().equals("FAILED");
     } catch (ReflectiveOperationException unsupportedVersion) {
       return false;
     }
+  }
+
+  private static Optional<Method> findStateGetter(Class<?> type) {
+    return Stream.of(type.getMethods())
+        .filter(
+            method ->
+                type.getName().startsWith("org.postgresql.")
+                    && method.getName().equals("getTransactionState"))
+        .findFirst();
   }
 
   private static Optional<Rewinder> findRewinder(Class<?> type) {

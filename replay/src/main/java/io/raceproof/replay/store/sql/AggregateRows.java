@@ -83,14 +83,7 @@ final class AggregateRows {
       observeOtherRows();
     }
     List<RowHistory> members =
-        state
-            .streamRows(scan.table())
-            .filter(
-                row ->
-                    row.getExistence(query) == Visibility.VISIBLE
-                        && scan.matches(getCells(row))
-                        && getCells(row).includes(groupCells.get(scanIndex)))
-            .collect(Collectors.toCollection(ArrayList::new));
+        streamMembers(Visibility.VISIBLE).collect(Collectors.toCollection(ArrayList::new));
     Optional<Long> count =
         IntStream.range(0, values.size())
             .filter(index -> outputs.get(index).form() == Form.COUNT)
@@ -98,6 +91,9 @@ final class AggregateRows {
             .flatMap(index -> values.get(index).toNumber().stream())
             .map(BigDecimal::longValue)
             .findFirst();
+    streamMembers(Visibility.UNCERTAIN)
+        .limit(Math.max(0, count.orElse(0L) - members.size()))
+        .forEach(members::add);
     while (members.size() < Math.min(MAX_ROW_COUNT, count.orElse(0L))) {
       members.add(addMember());
     }
@@ -132,6 +128,17 @@ final class AggregateRows {
       members.forEach(row -> row.addPlaceholders(neutral));
     }
     return count.isPresent() || (members.isEmpty() && outputs.get(0).form() == Form.EXISTS);
+  }
+
+  private Stream<RowHistory> streamMembers(Visibility existence) {
+    BoundScan scan = query.scans().get(scanIndex);
+    return state
+        .streamRows(scan.table())
+        .filter(
+            row ->
+                row.getExistence(query) == existence
+                    && scan.matches(getCells(row))
+                    && getCells(row).includes(groupCells.get(scanIndex)));
   }
 
   /** Returns the cells that one more row needs for {@code output} to equal {@code value}. */
@@ -186,7 +193,7 @@ final class AggregateRows {
                         && scan.matches(
                             row.applyWrites(row.getSeedRow().withDefaults(placeholders), query)))
             .findFirst()
-            .orElseGet(() -> state.addRow(scan.table(), cells, query));
+            .orElseGet(() -> state.addObservedRow(scan.table(), cells, query));
     member.addPlaceholders(placeholders);
     Map<Integer, RowHistory> joined = observeOtherRows();
     joined.put(scanIndex, member);

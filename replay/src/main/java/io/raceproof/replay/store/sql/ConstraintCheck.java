@@ -89,7 +89,7 @@ final class ConstraintCheck {
    */
   Optional<String> findMissingRefusal(BoundStatement write, List<BoundStatement> earlierWrites) {
     return replayedWrites.stream()
-        .filter(refused -> REFUSAL_STATE.matcher(refused.getResult().errorState()).matches())
+        .filter(ConstraintCheck::isRefusal)
         .filter(refused -> write.getResult().hasAffectedRows() && repeatsStatement(write, refused))
         .filter(
             refused ->
@@ -100,9 +100,17 @@ final class ConstraintCheck {
             refused ->
                 "production refused `"
                     + refused.execution().statement()
-                    + "` with SQLSTATE "
-                    + refused.getResult().errorState()
-                    + ", but the sandbox accepts it");
+                    + "` ("
+                    + refused.getResult()
+                    + "), but the sandbox accepts it");
+  }
+
+  private static boolean isRefusal(BoundStatement write) {
+    return write.getResult().isError()
+        ? REFUSAL_STATE.matcher(write.getResult().errorState()).matches()
+        : write.getModel().kind() == Kind.CONDITIONAL_INSERT
+            && write.scans().size() == 1
+            && write.getResult().updateCount() == 0;
   }
 
   private Stream<BoundStatement> streamEarlierWrites(BoundStatement refused) {
