@@ -63,8 +63,9 @@ final class ReportTimer {
           return !fetchReports().isEmpty();
         });
     JsonNode report = fetchReports().get(0);
-    if (!report.required("harm").asText().equals("lost_update")) {
-      throw new IOException("expected a lost update, found " + report);
+    // Competing consumers can also store two carts in reverse.
+    if (!report.required("harm").asText().matches("lost_update|order_violation")) {
+      throw new IOException("expected a lost update or an order violation, found " + report);
     }
     return Duration.between(
         Instant.parse(report.required("first_seen_at").asText()),
