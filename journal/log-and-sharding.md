@@ -103,6 +103,8 @@ Every map change paused all analysis for 10 to 20 s, because new batches queued 
 `MembershipChangeTest` stalls the replay for 20 s and gets candidates from the unmoved partitions within 4 s. The first version made
 things worse on real machines: with 2,500 emitters a 2 MiB round held thousands of batches, the survivors refused new ones for the
 22 s of the replay, and the fleet sampled out 13 s. Rounds now have at most 1,024 batches, and replay and repair yield to a busy cluster.
+Eight real collectors then lost one without sampling. But on starved CPUs the cluster was always busy, and with a restart every
+minute no replay ended for four minutes while the log grew. A replay now yields for at most 12 s.
 
 A failed link between two collectors changed no map, since both kept their heartbeats, and stopped all analysis. Expelling one end
 would cost a replay and needs a rule for which. Relaying through a third collector needs neither.

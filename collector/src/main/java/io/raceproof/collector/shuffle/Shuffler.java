@@ -22,7 +22,14 @@ public final class Shuffler {
   private static final long RECENT_MICROS = 3_000_000;
 
   /** Bounds the work that a replay queues ahead of new batches on each collector. */
-  private static final int MAX_REPLAY_ROUND_COUNT = 4;
+  private static final int REPLAY_ROUND_COUNT = 4;
+
+  /**
+   * The log is not deleted during a replay, so one that yielded without a limit might never end.
+   */
+  private static final long MAX_YIELD_MICROS = 12_000_000;
+
+  private static final int OVERDUE_ROUND_FACTOR = 4;
 
   private final BatchLog log;
   private final Peers peers;
@@ -31,6 +38,7 @@ public final class Shuffler {
   private final ShufflePipeline replay;
   private Consumer<LogEntry> onUnreadable = entry -> {};
   private long nextRoundId;
+  private long replayIdleMicros;
 
   /**
    * Batches received earlier were processed by all collectors, or by this one's previous process.
@@ -43,6 +51,7 @@ public final class Shuffler {
     this.scheduler = platform.scheduler();
     this.live = createPipeline(platform.createWorker("shuffle"), settings);
     this.replay = createPipeline(platform.createWorker("replay"), settings);
+    this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
 
@@ -73,13 +82,7 @@ public final class Shuffler {
         Math.max(clusterProcessedMicros, peers.getMinimum(PeerMessage.Progress::processedMicros));
     live.sendRounds();
 
-    // Under pressure the replay advances by at most one round per tick.
-    boolean yields = peers.isAnyCollectorBusy();
-    replay.setMaxRoundCount(yields ? 1 : MAX_REPLAY_ROUND_COUNT);
-    replay.sendRounds();
-    if (yields) {
-      replay.setMaxRoundCount(0);
-    }
+    sendReplayRounds();
   }
 
   public void handleReply(Member sender, PeerMessage.ShuffleReply reply) {
@@ -106,6 +109,22 @@ public final class Shuffler {
 
   public long getPendingEventCount() {
     return live.getPendingEventCount();
+  }
+
+  /** On a busy cluster the replay advances by one round per tick, until it is overdue. */
+  private void sendReplayRounds() {
+    long now = scheduler.getMonotonicMicros();
+    if (getReplayedMicros() == Long.MAX_VALUE) {
+      replayIdleMicros = now;
+    }
+    boolean overdue = now - replayIdleMicros > MAX_YIELD_MICROS;
+    boolean busy = peers.isAnyCollectorBusy();
+
+    replay.setMaxRoundCount((busy ? 1 : REPLAY_ROUND_COUNT) * (overdue ? OVERDUE_ROUND_FACTOR : 1));
+    replay.sendRounds();
+    if (busy && !overdue) {
+      replay.setMaxRoundCount(0);
+    }
   }
 
   private ShufflePipeline createPipeline(Worker reader, CollectorSettings settings) {

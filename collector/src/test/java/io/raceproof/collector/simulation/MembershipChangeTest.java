@@ -4,6 +4,7 @@ import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.codec.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -99,5 +100,26 @@ class MembershipChangeTest {
         .map(emitter -> cluster.controller.findProgress(emitter.origin.emitterId()).orElseThrow())
         .allMatch(progress -> progress.analyzedEvents() == progress.ledger().acknowledged());
     cluster.controller.setAccepting(true);
+  }
+
+  @Test
+  void replayEndsOnAClusterThatStaysBusy() {
+    for (int count = 0; count < 3200; count++) {
+      byte[] body = new byte[15_000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 80);
+    }
+
+    cluster.collectors.forEach(collector -> collector.diskDelayMicros = SECOND / 2);
+    cluster.addCollector();
+    cluster.queue.runFor(14 * SECOND);
+
+    assertThat(cluster.collectors)
+        .map(
+            collector ->
+                cluster.controller.findStatus(collector.host).orElseThrow().ingestion().lagMillis())
+        .allMatch(lagMillis -> lagMillis < 3000);
   }
 }

@@ -154,6 +154,12 @@ final class CoverageTracker {
   /** Saved counts keep the ledger from dropping while a new leader and new owners recover. */
   private List<EmitterProgress> listUnsavedProgress(Roster roster) {
     return progressByEmitter.values().stream()
+        .map(
+            progress ->
+                roster
+                    .findSavedProgress(progress.emitterId())
+                    .map(saved -> saved.mergeWith(progress))
+                    .orElse(progress))
         .filter(
             progress ->
                 roster
