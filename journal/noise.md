@@ -32,6 +32,13 @@ A first draft would have hidden `balance + random bonus`, since the balance chan
 in a serial run and in no solo run: it depends on the other request. That test is not used on services that keep state in memory, where
 a sequence number depends on the other request too.
 
+## A miss counter taken for an id
+
+Ids drawn from counters still had a mask for each run, the design that the table rejects. A blind set's second run showed the cost: a miss
+counter reached 23 in the interleaving only, the cached value held `08:23:39`, and so one run masked the minute and the others did not.
+The first guess, a clock that was not replayed, was wrong. Those ids are now masked in all runs alike, and a counter is a sequence only
+if one site stores its result every time.
+
 ## Limits
 
 A value that combines data with a sequence in memory is masked whole.

@@ -68,7 +68,7 @@ final class DuplicateEffectRule implements HarmRule {
     if (calls.stream().map(call -> classifyReply(comparison, call)).distinct().count() > 1) {
       return new Judgment.Undecided(
           summary + "; the replies differ, so one may be a refusal",
-          "none: an occurrence with equal replies decides it");
+          "wait for an occurrence with equal replies");
     }
     if (!last.isRepeatable() && !areDistinctAcceptances(comparison.inputs(), calls)) {
       return new Judgment.Undecided(

@@ -49,8 +49,7 @@ public final class HarmOracle {
     Comparison comparison = new Comparison(experiment, declarations);
     if (comparison.listSerialRuns().isEmpty()) {
       return new Judgment.Undecided(
-          "The requests cannot run one after the other, so there is no reference outcome",
-          "none: the requests wait for each other by design");
+          "The requests cannot run one after the other, so there is no reference outcome", "");
     }
     List<HarmRule> applicable = comparison.isIdempotentRepeat() ? repeatRules : rules;
     return HarmRule.selectMostSevere(applicable.stream().map(rule -> rule.evaluate(comparison)))

@@ -2,9 +2,12 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.replay.run.Run;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,20 +18,42 @@ import java.util.stream.Collectors;
 final class IdSequences {
   private final Set<Resource> sequences = new HashSet<>();
 
-  /** A sequence is only ever incremented by one, and its result names or enters another record. */
+  /**
+   * A sequence is only ever incremented by one, and some site puts its result into another record
+   * each time.
+   */
   IdSequences(List<Run> runs, Inputs inputs) {
+    record Use(Resource counter, Site site) {}
     Set<Resource> otherResources = new HashSet<>();
+    Map<Use, Boolean> consistentUses = new HashMap<>();
     for (Run run : runs) {
       List<StepAccess> accesses = StepAccess.listAll(run);
       for (StepAccess access : accesses) {
         if (!access.access().isUnitIncrement()) {
           otherResources.add(access.getResource());
-        } else if (accesses.stream().anyMatch(later -> usesAsId(later, access, inputs))) {
-          sequences.add(access.getResource());
+          continue;
         }
+        accesses.stream()
+            .filter(
+                write ->
+                    write.index() >= access.index()
+                        && write.hasSameActor(access)
+                        && write.isWrite()
+                        && write.getType() != AccessType.INCREMENT)
+            .collect(
+                Collectors.toMap(
+                    write -> new Use(access.getResource(), write.getSite()),
+                    write -> usesAsId(write, access, inputs),
+                    Boolean::logicalOr))
+            .forEach((use, used) -> consistentUses.merge(use, used, Boolean::logicalAnd));
       }
     }
-    sequences.removeIf(sequence -> otherResources.stream().anyMatch(sequence::overlaps));
+    consistentUses.forEach(
+        (use, consistent) -> {
+          if (consistent && otherResources.stream().noneMatch(use.counter::overlaps)) {
+            sequences.add(use.counter);
+          }
+        });
   }
 
   Set<String> findAllocatedIds(Run run) {
@@ -39,12 +64,7 @@ final class IdSequences {
   }
 
   private static boolean usesAsId(StepAccess write, StepAccess increment, Inputs inputs) {
-    if (write.index() < increment.index()
-        || !write.hasSameActor(increment)
-        || !write.isWrite()
-        || write.getType() == AccessType.INCREMENT) {
-      return false;
-    }
+
     Pattern id = Pattern.compile("(?<![0-9])0*" + formatResult(increment) + "(?![0-9])");
     if (id.matcher(write.getName()).find()) {
       return true;

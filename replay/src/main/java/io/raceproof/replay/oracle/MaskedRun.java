@@ -45,11 +45,16 @@ final class MaskedRun {
       List<Run> runs, Inputs inputs, Declarations declarations, NoiseMask noise) {
     long clockSeconds = findClockSeconds(runs);
     IdSequences sequences = new IdSequences(runs, inputs);
+    // A constant that equals an id by chance must be masked in all runs or in none.
+    Set<String> allocatedIds =
+        runs.stream()
+            .flatMap(run -> sequences.findAllocatedIds(run).stream())
+            .collect(Collectors.toSet());
     Set<Resource> ttlKeys = AccumulatedTtls.findKeys(runs);
     return run ->
         new MaskedRun(
             run,
-            new ValueMask(run, inputs, clockSeconds, sequences.findAllocatedIds(run), noise),
+            new ValueMask(run, inputs, clockSeconds, allocatedIds, noise),
             declarations,
             ttlKeys);
   }

@@ -138,9 +138,8 @@ final class NoiseMask {
             .replaceAll(ValueMask.ID);
     replacements.putIfAbsent(word.text, replacement);
     // A repetition may draw the same small number by chance, as when it runs on the same thread.
-    if (LETTER.matcher(word.text).find()
-        && difference.alternatives.stream()
-            .anyMatch(other -> other.getShape().equals(word.getShape()))) {
+    if (difference.alternatives.stream()
+        .anyMatch(other -> other.getShape().equals(word.getShape()))) {
       replacements.putIfAbsent(word.getShape(), replacement);
     }
   }
@@ -253,10 +252,12 @@ final class NoiseMask {
     return words;
   }
 
-  private static String findName(String text, String defaultName) {
+  /** A value after a key's id gets another name than that id. */
+  private static String findName(String text, String previousName) {
     return Text.splitTokens(text)
-        .filter(token -> !Text.containsDigit(token))
-        .reduce(defaultName, (earlier, later) -> later);
+        .reduce(
+            previousName,
+            (name, token) -> Text.containsDigit(token) ? name.replace("#", "") + "#" : token);
   }
 
   /** {@code name} is the last token without digits before the word, such as its field name. */
@@ -266,7 +267,9 @@ final class NoiseMask {
     }
 
     String getShape() {
-      return DIGITS.matcher(text).replaceAll("{}");
+      return LETTER.matcher(text).find()
+          ? DIGITS.matcher(text).replaceAll("{}")
+          : text.replaceAll("\\d", "{}");
     }
   }
 

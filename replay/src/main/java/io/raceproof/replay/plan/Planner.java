@@ -182,6 +182,6 @@ public final class Planner {
                         + id.path()
                         + " of trace "
                         + Long.toHexString(id.traceId()),
-                    "none: a later occurrence decides it"));
+                    "wait for a later occurrence"));
   }
 }

@@ -144,7 +144,7 @@ final class Exploration {
         : new Verdict.Refuted(
             schedules.isEmpty()
                 ? "Every interleaving of these requests equals a serial order"
-                : "None of " + schedules.size() + " schedules did harm");
+                : "No schedule did harm (" + schedules.size() + " tried)");
   }
 
   private List<List<RunStep>> listSoloOperations() {

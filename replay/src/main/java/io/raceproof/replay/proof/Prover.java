@@ -44,8 +44,7 @@ public final class Prover {
 
   public Verdict proveCandidate(Candidate candidate) {
     if (!candidate.missingEvidence().isEmpty()) {
-      return new Verdict.Inconclusive(
-          "The candidate is incomplete", "none: a later occurrence decides it");
+      return new Verdict.Inconclusive("The candidate is incomplete", "wait for a later occurrence");
     }
     return prove(candidate, true, candidate.witness().anomaly() != Anomaly.NONE);
   }

@@ -96,7 +96,7 @@ final class Reproduction {
     if (findSameHarm(repeated, expected).isEmpty()) {
       throw runner.explainDivergence(
           "The harm did not reproduce three times: " + expected.summary(),
-          "none: the services depend on an input that is not recorded");
+          "run raceproof doctor to find an input that is not recorded");
     }
   }
 }

@@ -118,7 +118,7 @@ final class Stepper {
         throw wait.process()
             .createFailure(
                 "runs a job that does more than handle each message",
-                "none: a later occurrence records the job as a whole");
+                "wait for an occurrence that records the whole job");
       }
     }
   }

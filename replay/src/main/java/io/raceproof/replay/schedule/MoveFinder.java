@@ -79,7 +79,7 @@ final class MoveFinder {
     if (orderAmbiguous) {
       return new Verdict.Inconclusive(
           "Clock uncertainty leaves each request possibly waiting for the other",
-          "none: a later occurrence decides it");
+          "wait for a later occurrence");
     }
     Verdict.Inconclusive doubt = calls.getDoubt();
     return doubt == null && deliveries.hasUndeliveredRoot()

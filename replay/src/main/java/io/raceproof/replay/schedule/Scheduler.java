@@ -55,7 +55,7 @@ public final class Scheduler {
         if (moveCount == MAX_MOVE_COUNT) {
           throw new SandboxException(
               "A run did not end within " + MAX_MOVE_COUNT + " steps",
-              "none: the requests wait for something outside the replay");
+              "add what the requests wait for to the catalog");
         }
         move.get().action().perform();
         finder.collectEvents();

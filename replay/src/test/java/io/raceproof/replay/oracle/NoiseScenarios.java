@@ -34,6 +34,18 @@ final class NoiseScenarios {
                     streamForFormat(
                         format.getKey(), client -> format.getValue().apply(client.createRandom()))),
         Stream.of(
+            ModelScenario.createTwin("miss counter that equals a cached number by chance")
+                .withValue("misses", 21)
+                .withRequests(
+                    "/show?sku=s1&user=",
+                    List.of("u1", "u2"),
+                    (client, user) -> {
+                      if (client.get("cache:s1") == null) {
+                        client.increment("misses", 1);
+                        client.set("cache:s1", "{\"price\":23}");
+                      }
+                      return "ok";
+                    }),
             ModelScenario.createBug("balance plus a random bonus", Harm.LOST_UPDATE)
                 .withValue("balance:u1", 500)
                 .withRequests(

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /** Checks the commands of one run against what their seed knows. Used once. */
 final class UnknownReadFinder {
   private static final String WAIT_FOR_WITNESS =
-      "none needed: a later occurrence whose recording reveals this value is replayed again";
+      "wait for an occurrence whose recording reveals this value";
 
   private final Map<DatabaseKey, KeyImage> images;
   private final Map<RedisRequest, List<RedisEvent>> recordedByRequest;
