@@ -18,15 +18,18 @@ import java.util.Set;
  * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
  * another. Within a priority, the signature that has had the fewest replays comes first, then a job
  * whose key has no backlog of its own, then the job with the fewest cold services, then the oldest.
- * In a backlog, every second lease takes the class that appeared last instead. Callers hold the
- * state's monitor.
+ * In a backlog, every second lease takes the class that appeared last instead; without an anomaly,
+ * that of an untested signature. Callers hold the state's monitor.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =
       List.of(
           Priority.NEW_CLASS,
           Priority.NEW_CLASS,
+          Priority.NEW_CLASS,
           Priority.REPEATED_ANOMALY,
+          Priority.NEW_CLASS,
+          Priority.NEW_CLASS,
           Priority.NEW_CLASS,
           Priority.RERUN);
 
@@ -88,7 +91,11 @@ final class JobSelector {
     if (eligible.size() >= BACKLOG_JOB_COUNT
         && backlogLeaseCounts.merge(priority, 1L, Long::sum) % 2 == 1) {
       return eligible.stream()
-          .max(Comparator.comparing(job -> untested.getFirstOfferTime(job.witness())));
+          .max(
+              Comparator.comparing(
+                      (Job job) ->
+                          priority == Priority.NEW_CLASS && countTestedClasses(state, job) == 0)
+                  .thenComparing(job -> untested.getFirstOfferTime(job.witness())));
     }
     return eligible.stream()
         .map(
@@ -96,11 +103,7 @@ final class JobSelector {
                 new RankedJob(
                     job,
                     (long) runningCounts.getOrDefault(job.groupId(), 0)
-                        + state
-                            .getSignatures()
-                            .findHistory(job.groupId())
-                            .map(SignatureHistory::countTestedClasses)
-                            .orElse(0),
+                        + countTestedClasses(state, job),
                     job.services().stream()
                         .filter(service -> !warmServices.contains(service))
                         .count()))
@@ -113,6 +116,14 @@ final class JobSelector {
                 .thenComparingLong(RankedJob::coldServiceCount)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);
+  }
+
+  private static int countTestedClasses(ControllerState state, Job job) {
+    return state
+        .getSignatures()
+        .findHistory(job.groupId())
+        .map(SignatureHistory::countTestedClasses)
+        .orElse(0);
   }
 
   private static boolean isLarge(Job job) {

@@ -16,6 +16,7 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,11 +55,9 @@ class ReplaySchedulingTest {
 
     Witness repeat = createAnomaly(9000);
     leader.submitWitness(repeat);
-    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
-        .doesNotContain(repeat);
+    assertThat(leaseOneRotation()).doesNotContain(repeat);
     leader.completeJob(running, REFUTED);
-    assertThat(List.of(leaseWitness(), leaseWitness(), leaseWitness(), leaseWitness()))
-        .contains(repeat);
+    assertThat(leaseOneRotation()).contains(repeat);
   }
 
   @Test
@@ -93,6 +92,14 @@ class ReplaySchedulingTest {
     Witness anomaly = createAnomaly(4);
     submitLargeCandidate(anomaly);
     assertThat(leaseWitness()).isEqualTo(anomaly);
+  }
+
+  private List<Witness> leaseOneRotation() throws IOException {
+    List<Witness> witnesses = new ArrayList<>();
+    while (witnesses.size() < 7) {
+      witnesses.add(leaseWitness());
+    }
+    return witnesses;
   }
 
   private void submitLargeCandidate(Witness witness) throws IOException {
