@@ -48,6 +48,9 @@ a bundle's seed holds the bug's keys and types, so "use hash fields" cannot be t
   the first attempt had expired before it was sent. The audit now waits for the credit.
 - In that run, 0.5 trials per second of 161 flows overloaded two cores before any agent was attached. The default on
   up to four cores is now 0.15, and a 15 s run of those flows takes 33 CPU-seconds including start-up.
+- On 250 machines the 40-hop chain's trials timed out, up to eight per run. Replay and the agent were suspected, but these were live
+  trials. With seed 1 the chain uses Lettuce, which each of 40 cold JVMs initialized in turn. Without the agent, on one machine, the first two
+  trials took 46 s; with a warm-up request to every instance they take 4 s. The fix has not run on several machines.
 
 ## Cost per hop
 

@@ -31,3 +31,9 @@ unconfined, so the test can fail.
   times before each job and replaces the whole sandbox.
 - `bwrap --die-with-parent` is tied to the thread that started the child, not to the process, which is wrong for pooled
   threads. The host JVM is PID 1 instead and exits at the end of its standard input; the kernel then ends the namespace.
+
+## The demo without namespaces
+
+The demo must run where namespaces are unavailable, and users' services must not. A hidden option, which the demo passed to its nodes, allowed
+both. Any switch that the demo can set a user can set too, and a reload can add services to a running demo's catalog. So the worker now decides
+for each job from the catalog alone: every entry must be the bundled jar, on the worker's JDK, with options and variables that can name no other code.
