@@ -166,7 +166,8 @@ the manual and compared them with the rules.
 | Changing `ClockReply` in the proxy | Fools emitters, but collectors would still agree with each other |
 | libfaketime, with the offset in a file | Chosen. It steps a running JVM's wall clock, and `System.nanoTime` still costs 30 ns. It leaves shared memory named by process id, so the test mounts its own `/dev/shm` |
 
-The checker widens its tolerance by the collectors' error while that lasts, and never by an emitter's.
+The checker first widened its tolerance by the collectors' error, which left 2,374 of 5,428 conflicts timely in seed 421. Once collectors
+agreed on a cluster time, the same history passed without that allowance, with 4,881 timely conflicts, so it was removed.
 
 The synthetic emitters run inside the test, so they are always of the new release. In an upgrade they start after the nodes, and until
 then the load comes through the old agent.

@@ -29,8 +29,12 @@ public final class HistoryIndex {
   private final Map<String, List<History.Observation>> observationsByKey = new HashMap<>();
   private final List<Gap> gaps;
 
-  /** One access of a conflict, its batch, and whether that reached no collector by the deadline. */
-  record SentAccess(long startMicros, History.SentBatch batch, boolean isLate) {}
+  /** One access of a conflict, and its batch. */
+  record SentAccess(long startMicros, History.SentBatch batch) {
+    boolean isLate() {
+      return batch.forwardedMicros() > getWindowDeadline(startMicros) + TOLERANCE_MICROS;
+    }
+  }
 
   public HistoryIndex(History history) {
     this.history = history;
@@ -54,7 +58,7 @@ public final class HistoryIndex {
                         access ->
                             accessesByKey
                                 .computeIfAbsent(access.key(), unused -> new ArrayList<>())
-                                .add(createAccess(access.startMicros(), batch))));
+                                .add(new SentAccess(access.startMicros(), batch))));
     history
         .observations()
         .forEach(
@@ -85,11 +89,9 @@ public final class HistoryIndex {
    * gaps.
    */
   public boolean isTimely(History.Conflict conflict) {
-    long errorMicros = getClockErrorMicros(conflict.startMicros());
-    long fromMicros = conflict.startMicros() - 2 * Micros.SECOND - 2 * errorMicros;
-    long throughMicros = conflict.endMicros() + 2 * Micros.SECOND + 2 * errorMicros;
-    long deadlineMicros =
-        getWindowDeadline(conflict.startMicros() - errorMicros) - TOLERANCE_MICROS - errorMicros;
+    long fromMicros = conflict.startMicros() - 2 * Micros.SECOND;
+    long throughMicros = conflict.endMicros() + 2 * Micros.SECOND;
+    long deadlineMicros = getWindowDeadline(conflict.startMicros()) - TOLERANCE_MICROS;
     return gaps.stream()
             .noneMatch(gap -> gap.startMicros() <= throughMicros && gap.endMicros() >= fromMicros)
         && emitters.values().stream()
@@ -97,12 +99,12 @@ public final class HistoryIndex {
   }
 
   List<SentAccess> listAccesses(History.Conflict conflict) {
-    long marginMicros = TOLERANCE_MICROS + getClockErrorMicros(conflict.startMicros());
+
     return accessesByKey.getOrDefault(conflict.key(), List.of()).stream()
         .filter(
             access ->
-                access.startMicros >= conflict.startMicros() - marginMicros
-                    && access.startMicros <= conflict.endMicros() + marginMicros)
+                access.startMicros >= conflict.startMicros() - TOLERANCE_MICROS
+                    && access.startMicros <= conflict.endMicros() + TOLERANCE_MICROS)
         .toList();
   }
 
@@ -169,27 +171,6 @@ public final class HistoryIndex {
                         fault.kind(),
                         fault.detail()))
             .orElse("");
-  }
-
-  private SentAccess createAccess(long startMicros, History.SentBatch batch) {
-    long deadlineMicros =
-        getWindowDeadline(startMicros) + TOLERANCE_MICROS + getClockErrorMicros(startMicros);
-    return new SentAccess(startMicros, batch, batch.forwardedMicros() > deadlineMicros);
-  }
-
-  /**
-   * Returns how far any collector's clock was from the test's between {@code micros} and the
-   * deadline of its window. The clocks of emitters do not count, because emitters must correct
-   * them.
-   */
-  private long getClockErrorMicros(long micros) {
-    return history.clockErrors().stream()
-        .filter(
-            error ->
-                error.startMicros() <= getWindowDeadline(micros) && micros <= error.endMicros())
-        .mapToLong(History.ClockError::errorMicros)
-        .max()
-        .orElse(0);
   }
 
   private static long getWindowDeadline(long micros) {

@@ -35,7 +35,6 @@ public record History(
     List<CopyCount> copyCounts,
     List<Rerun> reruns,
     List<Lifetime> lifetimes,
-    List<ClockError> clockErrors,
     List<String> leaks) {
 
   /** One injected fault. {@code recovered} is whether all nodes became ready again. */
@@ -77,9 +76,6 @@ public record History(
       return Math.min(micros, Micros.readClock());
     }
   }
-
-  /** A period in which collectors' clocks were up to {@code errorMicros} ahead or behind. */
-  public record ClockError(long startMicros, long endMicros, long errorMicros) {}
 
   /** A count of events that started in one second. */
   public record SecondCount(long epochSecond, long eventCount) {}

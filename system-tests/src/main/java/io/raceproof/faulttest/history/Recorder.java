@@ -35,7 +35,7 @@ public final class Recorder {
   private final List<History.CopyCount> copyCounts = new ArrayList<>();
   private final List<History.Rerun> reruns = new ArrayList<>();
   private final List<History.Lifetime> lifetimes = new ArrayList<>();
-  private final List<History.ClockError> clockErrors = new ArrayList<>();
+
   private final List<String> leaks = new ArrayList<>();
   private final Map<Long, Set<Event>> realEventsByTrace = new HashMap<>();
   private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
@@ -181,10 +181,6 @@ public final class Recorder {
                 : lifetime);
   }
 
-  public synchronized void addClockError(History.ClockError error) {
-    clockErrors.add(error);
-  }
-
   public synchronized void addLeak(String location) {
     leaks.add(location);
   }
@@ -209,7 +205,6 @@ public final class Recorder {
         List.copyOf(copyCounts),
         List.copyOf(reruns),
         List.copyOf(lifetimes),
-        List.copyOf(clockErrors),
         List.copyOf(leaks));
   }
 

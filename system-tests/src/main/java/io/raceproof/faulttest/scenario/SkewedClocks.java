@@ -3,7 +3,6 @@ package io.raceproof.faulttest.scenario;
 import io.raceproof.faulttest.check.Violation;
 import io.raceproof.faulttest.cluster.HostClock;
 import io.raceproof.faulttest.cluster.NodeProcess;
-import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.load.RaceDriver;
 import io.raceproof.faulttest.load.ServiceInstance;
@@ -26,9 +25,6 @@ public final class SkewedClocks implements Scenario {
   private static final long JUMP_MILLIS = 8000;
   private static final long SKEW_MILLIS = 20_000;
 
-  /** How long after the correction windows may still be affected. */
-  private static final long CONVERGENCE_MILLIS = 60_000;
-
   @Override
   public List<Violation> runScenario(Deployment deployment) throws IOException {
     HostClock.isolateSharedMemory();
@@ -45,22 +41,10 @@ public final class SkewedClocks implements Scenario {
         BackgroundLoop unusedSequences =
             new BackgroundLoop(
                 500, iteration -> races.plantSequence(races.allocateKey(), iteration % 2))) {
-      long previousMillis = 0;
       for (long spreadMillis : SPREAD_MILLIS) {
-        long startMicros = Micros.readClock();
-        boolean recovered = applySpread(deployment, skewed, spreadMillis);
-        if (spreadMillis == 0) {
-          Polling.sleepMillis(CONVERGENCE_MILLIS - SKEW_MILLIS);
+        if (!applySpread(deployment, skewed, spreadMillis)) {
+          break;
         }
-        long errorMicros = 1000 * Math.max(previousMillis, spreadMillis) / 2;
-        deployment
-            .clients()
-            .recorder()
-            .addClockError(new History.ClockError(startMicros, Micros.readClock(), errorMicros));
-        if (!recovered) {
-          return List.of();
-        }
-        previousMillis = spreadMillis;
       }
       Polling.sleepMillis(SKEW_MILLIS);
     }

@@ -45,7 +45,7 @@ class PromiseCheckerTest {
   private long killMicros = Long.MAX_VALUE;
   private boolean retired;
   private boolean unsealedTail;
-  private List<History.ClockError> clockErrors = List.of();
+
   private List<String> leaks = List.of();
 
   @Test
@@ -172,16 +172,6 @@ class PromiseCheckerTest {
   }
 
   @Test
-  void extendsDeadlineByNoMoreThanClockError() {
-    arrivalMicros = toMicros(22);
-    observeFinding(30, FindingState.CONFIRMED, "");
-    clockErrors = List.of(new History.ClockError(0, toMicros(30), 5 * Micros.SECOND));
-    assertThat(findBrokenRules()).isEmpty();
-    clockErrors = List.of(new History.ClockError(0, toMicros(30), 4 * Micros.SECOND));
-    assertThat(findBrokenRules()).contains(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
-  }
-
-  @Test
   void rejectsLeakedSecret() {
     observeFinding(8, FindingState.CONFIRMED, "");
     leaks = List.of("sandbox.log");
@@ -269,7 +259,6 @@ class PromiseCheckerTest {
             List.of(new History.CopyCount(BATCH_ID, diskCount)),
             List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)),
             List.of(new History.Lifetime(ORIGIN.instanceId(), 0, 0, killMicros, killMicros)),
-            clockErrors,
             leaks);
     return PromiseChecker.findViolations(Json.decodeValue(Json.encodeValue(history), History.class))
         .stream()
