@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running collector, on real sockets, files and threads. Thread-safe. */
@@ -34,6 +35,8 @@ public final class Collector implements OperationSource, Closeable {
   private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
 
   private volatile @Nullable LookupClient lookups;
+
+  private volatile BooleanSupplier readiness = () -> false;
 
   private Collector(FileDisk disk) {
     this.disk = disk;
@@ -67,6 +70,11 @@ public final class Collector implements OperationSource, Closeable {
     }
   }
 
+  /** See {@link CollectorNode#isReady}. */
+  public boolean isReady() {
+    return readiness.getAsBoolean();
+  }
+
   /** Stops at once. Acknowledged batches are already durable, and emitters resend the others. */
   @Override
   public void close() throws IOException {
@@ -91,6 +99,7 @@ public final class Collector implements OperationSource, Closeable {
     DataServer.bindPort(options, scheduler, node, network);
     lookups = node.getLookupClient();
     node.startTimers();
+    readiness = node::isReady;
   }
 
   private Worker createWorker(String name) {

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class EmitterTimeline {
   private static final int MAX_UNWATCHED_COUNT = 32;
 
+  /**
+   * A batch that is absent this near to its emitter's end may never have arrived, so it is not
+   * assumed to be deleted. The controller keeps the count from before any deletion.
+   */
+  private static final long FINAL_BATCHES_MICROS = 30_000_000;
+
   /** Covers one batch interval after the last seal, and the error of the emitter's clock. */
   private static final long DEATH_MARGIN_MICROS = 300_000;
 
@@ -214,7 +220,8 @@ final class EmitterTimeline {
     for (ReceivedBatches.Run run : batches.getRuns()) {
       // Retention deletes only analyzed batches, and each collector deletes its own at a different
       // time.
-      if (oldest || run.first().receivedMicros() < removedBeforeMicros) {
+      if ((oldest || run.first().receivedMicros() < removedBeforeMicros)
+          && run.first().header().createdMicros() < getEndMicros() - FINAL_BATCHES_MICROS) {
         analyzed =
             Math.max(
                 analyzed,

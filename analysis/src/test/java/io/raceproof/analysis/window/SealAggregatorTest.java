@@ -176,6 +176,22 @@ class SealAggregatorTest {
     assertThat(seals.listProgress().get(0).analyzedEvents()).isEqualTo(100);
   }
 
+  @Test
+  void batchThatAKilledEmitterNeverDeliveredStaysPending() {
+    addBatches(0, 3);
+    addBatches(5, 9);
+    seals.setRoster(
+        List.of(
+            new RosterEntry(
+                REGISTRATION,
+                new Retirement(EMITTER_ID, Retirement.Cause.PROBE_REFUSED, 111 * SECOND))),
+        List.of());
+
+    seals.evictBefore(500 * SECOND);
+
+    assertThat(seals.listProgress().get(0).analyzedEvents()).isEqualTo(90);
+  }
+
   @Property(tries = 200)
   void coverageIgnoresOrderAndDuplicates(@ForAll long seed) {
     Random random = new Random(seed);

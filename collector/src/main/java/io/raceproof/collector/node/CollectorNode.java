@@ -42,6 +42,7 @@ import java.util.concurrent.TimeUnit;
 public final class CollectorNode {
   private static final long TICK_MICROS = 100_000;
   private static final long MAINTENANCE_MICROS = 1_000_000;
+  private static final long READINESS_TIMEOUT_MICROS = 60_000_000;
 
   private final CollectorSettings settings;
   private final ClusterClock scheduler;
@@ -66,6 +67,8 @@ public final class CollectorNode {
 
   /** When this process first saw the end of a replay. */
   private long recoveredMicros = Long.MAX_VALUE;
+
+  private volatile boolean ready;
 
   /** Recovers the log, which blocks. Nothing else happens before {@link #startTimers}. */
   public CollectorNode(
@@ -99,12 +102,21 @@ public final class CollectorNode {
   }
 
   public void startTimers() {
+    scheduler.scheduleTask(READINESS_TIMEOUT_MICROS, () -> ready = true);
     scheduler.repeatTask(TICK_MICROS, this::runTick);
     scheduler.repeatTask(MAINTENANCE_MICROS, this::runMaintenance);
   }
 
   public LookupClient getLookupClient() {
     return lookupClient;
+  }
+
+  /**
+   * Whether every batch has had all its copies since this collector joined, or a timeout has
+   * passed. Thread-safe.
+   */
+  public boolean isReady() {
+    return ready;
   }
 
   public Ingestor getIngestor() {
@@ -178,6 +190,11 @@ public final class CollectorNode {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     controller.sendHeartbeatIfDue();
     replicator.advanceCopies();
+    if (!ready
+        && peers.isSelfMember()
+        && peers.isEveryCollector(progress -> !progress.repairing())) {
+      ready = true;
+    }
     shuffler.sendRounds();
     admission.updateLoad(shuffler.measureLagMicros());
     ingestor.announceSampling();

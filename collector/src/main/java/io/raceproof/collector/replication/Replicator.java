@@ -32,13 +32,15 @@ import org.jspecify.annotations.Nullable;
 public final class Replicator {
   private static final int REPAIR_BYTES = 4 << 20;
 
-  /** The fixed cost of reading and sending one batch, expressed in bytes. */
-  private static final int REPAIR_OVERHEAD_BYTES = 2 << 10;
-
   /** One tick's copies go to one peer, and new batches wait behind them. */
-  private static final int REPAIR_BYTES_PER_TICK = 1 << 20;
+  private static final int REPAIR_BYTES_PER_TICK = 2 << 20;
 
-  private static final int BUSY_REPAIR_BYTES_PER_TICK = 128 << 10;
+  private static final int OVERLOADED_REPAIR_BYTES_PER_TICK = 512 << 10;
+
+  /** Small batches cost CPU rather than bandwidth. */
+  private static final int REPAIR_COUNT_PER_TICK = 512;
+
+  private static final int BUSY_REPAIR_COUNT_PER_TICK = 128;
 
   private static final long MAX_COPY_WAIT_MICROS = 2_000_000;
 
@@ -70,7 +72,11 @@ public final class Replicator {
   /** Stores an emitter's batch. Runs {@code onDurable} once every configured copy is fsynced. */
   public void storeBatch(Batch batch, Runnable onDurable, Runnable onFailure) {
     long receivedMicros = scheduler.getWallMicros();
-    PendingBatch pending = new PendingBatch(onDurable);
+    // After a longer wait for one copy, retention might delete the other before analysis.
+    long expiryMicros = scheduler.getMonotonicMicros() + settings.getRetentionMicros() / 2;
+    PendingBatch pending =
+        new PendingBatch(
+            () -> (scheduler.getMonotonicMicros() < expiryMicros ? onDurable : onFailure).run());
     log.appendBatch(
         batch,
         receivedMicros,
@@ -177,10 +183,13 @@ public final class Replicator {
         Math.min(
             REPAIR_BYTES,
             repairBytesInFlight
-                + (peers.isAnyCollectorBusy()
-                    ? BUSY_REPAIR_BYTES_PER_TICK
+                + (peers.isClusterOverloaded()
+                    ? OVERLOADED_REPAIR_BYTES_PER_TICK
                     : REPAIR_BYTES_PER_TICK));
-    while (!repairQueue.isEmpty()
+    int limitCount =
+        peers.isAnyCollectorBusy() ? BUSY_REPAIR_COUNT_PER_TICK : REPAIR_COUNT_PER_TICK;
+    while (entries.size() < limitCount
+        && !repairQueue.isEmpty()
         && (repairQueue.getFirst().isDeleted()
             || (sender.hasTarget() && repairBytesInFlight < limitBytes))) {
       LogEntry entry = repairQueue.removeFirst();
@@ -188,7 +197,7 @@ public final class Replicator {
         unrepaired.remove(entry);
       } else {
         entries.add(entry);
-        repairBytesInFlight += entry.getLength() + REPAIR_OVERHEAD_BYTES;
+        repairBytesInFlight += entry.getLength();
       }
     }
     entries.forEach(
@@ -270,7 +279,7 @@ public final class Replicator {
   }
 
   private void finishRepair(LogEntry entry) {
-    repairBytesInFlight -= entry.getLength() + REPAIR_OVERHEAD_BYTES;
+    repairBytesInFlight -= entry.getLength();
     unrepaired.remove(entry);
   }
 

@@ -124,7 +124,7 @@ public final class EmitterOwner {
                 refusal.getValue() < expiredMicros
                     || seals.hasSealed(refusal.getKey(), refusal.getValue()));
     for (EmitterRegistration emitter :
-        seals.listUnsealed(getDeliveredMicros() - PROBE_AFTER_MICROS)) {
+        seals.listUnsealed(getProcessedMicros() - PROBE_AFTER_MICROS)) {
       long emitterId = emitter.origin().emitterId();
       if (!emitter.probeAddress().isEmpty() && !refusals.containsKey(emitterId)) {
         platform

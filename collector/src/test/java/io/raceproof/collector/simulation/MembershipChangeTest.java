@@ -103,6 +103,32 @@ class MembershipChangeTest {
   }
 
   @Test
+  void emptyCollectorIsReadyOnlyAfterCopiesAreRestored() {
+    cluster.queue.runFor(30 * SECOND);
+    List<History.SentBatch> acknowledged =
+        cluster.history.batches.values().stream()
+            .filter(History.SentBatch::isAcknowledged)
+            .toList();
+    SimulatedCollector restarted = cluster.collectors.get(0);
+    restarted.losePower();
+    restarted.installEmptyDisk();
+    restarted.startProcess();
+
+    while (!restarted.node.isReady()) {
+      cluster.queue.runFor(SECOND / 100);
+    }
+
+    assertThat(acknowledged)
+        .allMatch(
+            sent ->
+                cluster.collectors.stream()
+                        .filter(
+                            collector -> collector.getDisk().hasSynced(sent.batch.bytes().unwrap()))
+                        .count()
+                    >= 2);
+  }
+
+  @Test
   void replayEndsOnAClusterThatStaysBusy() {
     for (int count = 0; count < 3200; count++) {
       byte[] body = new byte[15_000];

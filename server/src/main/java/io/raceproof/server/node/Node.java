@@ -94,7 +94,11 @@ public final class Node implements AutoCloseable {
             new InetSocketAddress(network.bindAddress(), network.apiPort()),
             network.credentials(),
             new ApiServer.Backend(
-                control, controller, this::findOperations, configuration, reporter::isReady)));
+                control,
+                controller,
+                this::findOperations,
+                configuration,
+                () -> reporter.isReady() && isCollectorReady())));
     if (member.roles().contains(Role.COLLECTOR)) {
       startCollector(control);
     }
@@ -169,6 +173,11 @@ public final class Node implements AutoCloseable {
             control.createProxy(CandidateSink.class, Duration.ZERO));
     components.push(started);
     collector = started;
+  }
+
+  private boolean isCollectorReady() {
+    Collector running = collector;
+    return running == null ? !options.member().roles().contains(Role.COLLECTOR) : running.isReady();
   }
 
   private List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
