@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is half of the CPU that OpenTelemetry's agent adds. It is not met: the agent adds at least as much.
+The target is half of the CPU that OpenTelemetry's agent adds. It is not met. The sections follow the order of the work.
 
 ## Measuring
 
@@ -88,7 +88,7 @@ The p99 fell in every run. The CPU gain is 15 to 35 µs by one statistic and 2 t
 span 40 to 205 µs, so it is not established. The profile predicted about 25 µs. A possible reason for the difference is that
 a cache miss in shared JDK code moves to that code's next caller.
 
-## What is left
+## What was left after tuning
 
 Half of OpenTelemetry's cost is 23 to 43 µs, and 5% of the service is 26 µs. The warm roofline is 15 µs, but in the service
 the three backtraces take 5% to 6% (25 to 30 µs) and the emitter's threads 18 µs. Those two alone reach the limit.
@@ -98,3 +98,56 @@ the three backtraces take 5% to 6% (25 to 30 µs) and the emitter's threads 18 �
 | Redact, classify and encode on the emitter's thread | About 4% | The application owns the arrays, so the copy stays. Secrets would be buffered before redaction |
 | Capture the backtrace in the advice, with six fewer agent frames | About 1% | Every hook would pass a stack through its layers |
 | Keep a hash of the call path by instrumenting application methods | About 5% | It taxes every application call. It is the only known way to drop the backtraces, and the next one to try |
+
+## Changing the design
+
+The first and the last of those options were then built. Call paths have their own entry, call-paths.md. Since a request's events
+must now wait for its response anyway (issued-tokens.md), buffering them before redaction no longer counted against deferral.
+
+Seven variants took turns in three runs on an otherwise idle machine (`bin/bench agent --warmup-seconds 80 --rounds 7 --compare ...`).
+CPU is the mean per request without JIT threads, added to a bare 525, 542 and 523 µs. The bare p99 was 3.2, 1.8 and 2.2 ms.
+
+| Build | Added CPU (µs) | Its own gain, mean | Of that, emitter threads | p99 (ms) |
+|---|---|---|---|---|
+| Start, with the scan for token fields (1d19bf1) | 139, 138, 124 | | 20, 20, 18 | 4.1, 4.0, 3.6 |
+| Call paths (4504edb) | 110, 96, 78 | 39 | 18, 19, 17 | 3.8, 4.0, 3.5 |
+| Build events on the emitter's thread (3305435) | 97, 84, 72 | 10 | 47, 51, 42 | 5.7, 6.0, 5.2 |
+| The three changes below (19727e2) | 75, 71, 45 | 21 | 42, 45, 38 | 3.5, 3.6, 3.1 |
+| The same, but building on request threads | 99, 81, 66 | -18 | 22, 22, 20 | 2.8, 2.6, 2.8 |
+| OpenTelemetry | 61, 89, 52 | | 21, 24, 21 | 4.1, 4.2, 3.4 |
+
+Deferral is a trade-off: it saves 18 µs and costs 0.6 ms of p99. CPU was preferred, since it is paid on every container. The other
+design is the path that `EventBuffer` takes under a backlog.
+
+The smaller changes are below the benchmark's noise, so their gains are profile shares on a loaded machine, in percent of the
+application's own samples.
+
+| Change | Before | After |
+|---|---|---|
+| One shift-and scan instead of four scans for secrets | 1.8% | 1.1% |
+| Less memory touched on request threads: no fork checks inside the JDK's client, no weak map for server exchanges, no header copies, no tree of branches | 12.0% | 7.9%, of which about 1 point moved to the emitter |
+| Wake the emitter at every 256 KiB instead of every 50 ms | Idle: 8.5 and 8.7 ms of CPU per second | 5.8 and 5.5 ms. It is also the likely cause of the p99 gain above |
+| Later: scan two halves at once, cache header names, copy bodies once less | | Not measured alone |
+| Inline string concatenation, lazy zstd, rewriting only classes that call a replaced method | 3.9 s of CPU to the first response, median of five (bare: 2.6 s) | 3.8 s: no gain shown |
+
+The wrong guess was that one warm loop would build events five to ten times faster. It was less than twice as fast, because the
+code is warm but the data no longer is. On the loaded machine, building a request's events took 40 to 46 µs, 61 µs at the start of a
+burst, and 28 µs when repeated at once.
+
+zstd stays at level 1. It takes about 5 µs per request, so a faster level could save 1 or 2 µs, for 12% more payload bytes
+(batch-format.md). Encoding straight into a buffer on the request's thread was not built: it is the slower row above, minus
+allocations.
+
+## Roofline without backtraces
+
+This is an estimate, for 2.6 KB per request with warm caches.
+
+| Work | µs |
+|---|---|
+| zstd level 1 | 2.4 |
+| One scan at 1.5 cycles per byte | 1.1 |
+| Digests of 1.1 KB of stored values | 0.6 |
+| One copy, 11 clock readings, three context headers | 1 |
+
+That is about 5 µs. What remains above it is spread over about a hundred places, and the costs in code that does almost nothing
+suggest cache misses. With bodies of 20 KB on average, zstd is 37% of the emitter's time, and redaction about 25%.
