@@ -81,4 +81,6 @@ average of 50 to 90, where a dependent cache miss took 430 ns and an overlapped 
 The guess for the first step was 250 ns in all. The profile showed why not: between two ticks the caches lose the 1,800 sites, and
 each site was four objects deep. Path examples alone took 130 ns.
 
-A single hot key became 23% slower, because its trace index lost the prefetch. With that restored it was 4% slower.
+A single hot key became 23% slower, because its trace index lost the prefetch. With that restored it was 4% slower in one
+pair of runs, and its median in three later pairs was 17% below `baseline`. That is 0.11 instead of 0.09 cores at 50,000 accesses/s,
+and was accepted for twice the speed on uncontended keys.
