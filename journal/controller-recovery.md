@@ -55,6 +55,8 @@ outlasts the voter's whole restart on a lost disk. With three voters the quorum 
   in `close`, also after a failed write. Term 0 is no repair: if every voter shares the disk, the next term would be below the log's.
   The term is now set to the Unix time in milliseconds, which exceeds any earlier one. That needed a second change, because the
   gate dropped a leader's requests below its term floor, so the leader never learned of the higher term. Ratis now answers them.
+- **A power loss corrupted an installed snapshot**, and the cluster had no leader from then on. Ratis forces neither the chunks that it
+  receives nor the rename that publishes them. Both are now forced before the reply.
 - Two defaults, found by reading the source: Ratis shuts down for good after a process pause of 60 s, and a leader that
   lost its majority waits 10 s before it stands again.
 

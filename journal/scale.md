@@ -91,5 +91,48 @@ loop. On cold collectors the JDK's AES-GCM took 148 of 440 event-loop samples, b
 The last row is a failure. The log was not being deleted, and the guess was that repeated offers displaced classes that had never been
 offered and so retained it. Reordering the offers, and shedding benign candidates at a full queue, changed nothing: the queue still
 filled and the log still grew. A candidate with an anomaly is resent for as long as the queue is full, and retains the log meanwhile.
-Before that change the leader received 36 MB/s with no load running. The next things to try are a limit on how long a candidate may
-retain the log, and a retry that does not carry the traces. Whether the smaller rounds lowered the saturated rate was not isolated.
+Before that change the leader received 36 MB/s with no load running. [The hand-off was then redesigned](replay-scheduling.md#a-backlog-of-thousands-of-classes).
+Whether the smaller rounds lowered the saturated rate was not isolated.
+
+## Ten million events per second
+
+With a faster shard, the first run at 10 million/s collapsed although the machines had idle CPU. Cold collectors lagged by 2 s and began to
+refuse. The statuses then showed a wave: some collectors had no connection and their neighbours had 240.
+
+| Probable cause | Change |
+|---|---|
+| A collector that lagged while most did not closed its connections. But shuffle lag follows the slowest shard, not the collector's own ingestion | Shuffle lag closes no connection |
+| Generated emitters all failed over to the next collector. Real ones choose at random | So do the generated ones |
+| At the end, every event loop was saturated at 0.7 million events/s. The guess was that late accesses cost 20 times as much; they cost 1.6 times. Each tick judged every witness against every window defect | Judged once per window, in a commit after the second run |
+
+The second run also ramped the load over 84 s and pre-touched the heap. Its lag stayed near 1 s or below, so it hardly exercised the fixes.
+
+The same four machines used 1.4 cores in a cluster of 4 and 2.1 in a cluster of 32, so the 66% efficiency is not processor variation.
+Most of the loss comes before 16 collectors, so messages between all pairs do not explain it. Each generator adds its own call trees,
+so every shard also sees more sites and conflicts. The two effects were not separated.
+
+## Rehearsals for the second run on 1,000 machines
+
+| Machines | Found of 31 | What broke |
+|---|---|---|
+| 40 | 23 | A saturated JVM's emitter stayed silent for 150 s. Its 70,000 late accesses to the hot row then blocked a collector until it was expired. An exception in one replay killed the sandbox's warm processes |
+| 53 | 24 | Twelve cold JVMs per core took up to 80 s to warm up. The replay after a collector's loss made the fleet sample. Generated emitters had no timeout, so 404 stayed on the destroyed collector and spoiled unrelated windows |
+| 66 | 30 | The replay of a pipeline of 100 commands did not finish in 90 s |
+| 19 | 31 | |
+
+Checkouts now choose an instance by order id and keep idle connections for ten minutes. That was meant to lower the cost of a hop, which
+is still about 6 ms. No rehearsal had six replicas per service, so the change has no measured gain.
+
+## The second run on 1,000 machines
+
+It reported 29 of 31 bugs while up to 112 emitters were silent, so silence no longer spoils unrelated patterns. 3,000 checkouts/s was
+extrapolated from machines that were 42% busy at 2.4 checkouts/s each. It was probably too high for the slowest ones: no emitter was silent
+before the load, and three were at the end.
+
+It also reported `cashback/recheck`, a correct flow. The report says that a job read an absent balance and overwrote a concurrent write.
+That fits a schedule that reorders the job with the request that opens the wallet, which production orders through a third request, the
+enrolment. The bundle was not saved, so this is an inference.
+
+The run was planned with almost no slack. Copying the builds took 166 s instead of about 40 s, and the machines had to be released
+before the hosts' audits and CPU samples were fetched. The run still exceeded its budget. A future run should send those results to one
+machine as it goes, export every bundle, and shorten the load when the set-up is late.

@@ -1,5 +1,8 @@
 package io.raceproof.controller.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.raceproof.protocol.io.Directories;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.File;
@@ -26,6 +29,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a {@link ReplicatedState} to Ratis and stores its snapshots, each in one file with an
@@ -40,6 +44,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final AtomicLong logBytesSinceSnapshot = new AtomicLong();
   private volatile long snapshotBytes;
   private volatile boolean failed;
+  private volatile @Nullable Path downloadDirectory;
 
   StateMachineAdapter(ReplicatedState state) {
     this.state = state;
@@ -59,11 +64,20 @@ final class StateMachineAdapter extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    downloadDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
     reinitialize();
   }
 
+  /**
+   * Ratis calls this just before it publishes a received snapshot, which it never forces to disk.
+   */
   @Override
   public void pause() {
+    try {
+      Directories.forceTree(requireNonNull(downloadDirectory));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot force the snapshot in " + downloadDirectory, e);
+    }
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }

@@ -3,6 +3,7 @@ package io.raceproof.controller.raft;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -74,7 +75,13 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
         checkLeader(division, request.getLeaderTerm());
-        yield server.installSnapshot(request).toByteArray();
+        byte[] reply = server.installSnapshot(request).toByteArray();
+        // Ratis publishes the snapshot by a rename in this directory.
+        try (FileChannel root =
+            FileChannel.open(division.getRaftStorage().getStorageDir().getRoot().toPath())) {
+          root.force(true);
+        }
+        yield reply;
       }
       case START_ELECTION ->
           server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body)).toByteArray();
