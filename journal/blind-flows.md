@@ -64,3 +64,15 @@ misses were `inconclusive`:
   sites until the agent has seen enough of them, so no example of the issuing path was attached to the witness. Fixed: a site
   now carries a hash of its frames alone, and one without an example borrows from the same code under other endpoints. Examples are
   still per shard, so a path that ran only once helps only the keys of its collector.
+
+## Round 5
+
+A model that had read only the set-up pages wrote its own plumbing this time: three plain services on Jedis and Lettuce, and one Spring
+Boot service on PostgreSQL. First score: 25 of 26 bugs, no false report on 32 correct flows, 1.0 reports per bug. An unchanged second run
+made one false report, by [a coincidence of numbers](noise.md#a-miss-counter-taken-for-an-id).
+
+The miss takes a free locker with `BITPOS` and `SETBIT`. The second `SETBIT` returns 1, which looks like a lost claim, and the locker's
+number appears only in the responses. It is not fixed.
+
+From a clone and from the archive, the same author attached a service, exported and reran its report, fixed the code and saw `fixed`,
+in about 80 s each.

@@ -12,12 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class FaultTestIT {
   @Test
-  void clusterKeepsItsPromisesThroughPowerLossOfAllNodes(@TempDir Path directory)
-      throws IOException {
+  void clusterKeepsItsPromisesThroughPowerLossOfAllNodes(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     assumeTrue(
         Commands.awaitExit(
                 Commands.buildProcess(
