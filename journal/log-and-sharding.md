@@ -108,3 +108,13 @@ minute no replay ended for four minutes while the log grew. A replay now yields 
 
 A failed link between two collectors changed no map, since both kept their heartbeats, and stopped all analysis. Expelling one end
 would cost a replay and needs a rule for which. Relaying through a third collector needs neither.
+
+## Overlapping faults
+
+Histories with five faults at once failed 2 of 5,000 in one run. In both, a slow disk finished its copy a minute late, after retention had
+deleted the other, and the batch was acknowledged. Such a batch is now refused. With real processes, a second disk was replaced 5 s
+after all nodes were ready, and batches that still had one copy were lost. Readiness now waits for the repair.
+
+The ledger took an old hole for deleted batches, and so counted a killed emitter's undelivered batch as analyzed. Holes near an
+emitter's end now stay pending. That fix first lowered the count of finished emitters at a change of owner, which one further history
+showed. A running emitter's lost batch is still miscounted: telling it from a deleted one needs state that outlives the log.

@@ -192,6 +192,19 @@ class SealAggregatorTest {
     assertThat(seals.listProgress().get(0).analyzedEvents()).isEqualTo(90);
   }
 
+  @Test
+  void newOwnerOfAFinishedEmitterDoesNotLowerItsLedger() {
+    BatchReceipt last = createReceipt(4, new Seal(105 * SECOND, List.of(), true), List.of());
+    addBatches(0, 3);
+    seals.addReceipt(last);
+    EmitterProgress complete = seals.listProgress().get(0);
+
+    SealAggregator newOwner = createAggregator();
+    newOwner.addReceipt(last);
+
+    assertThat(complete.mergeWith(newOwner.listProgress().get(0))).isEqualTo(complete);
+  }
+
   @Property(tries = 200)
   void coverageIgnoresOrderAndDuplicates(@ForAll long seed) {
     Random random = new Random(seed);

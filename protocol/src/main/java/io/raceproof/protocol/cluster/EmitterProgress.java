@@ -26,7 +26,12 @@ public record EmitterProgress(
    * Returns the newer progress. An owner that is replaying its receipts reports no analyzed events.
    */
   public EmitterProgress mergeWith(EmitterProgress later) {
-    EmitterProgress newer = later.lastSequence >= lastSequence ? later : this;
+    // Within one sequence number, an owner that lacks deleted batches counts fewer as acknowledged.
+    boolean advances =
+        later.lastSequence == lastSequence
+            ? later.ledger.acknowledged() >= ledger.acknowledged()
+            : later.lastSequence > lastSequence;
+    EmitterProgress newer = advances ? later : this;
     return newer.withAnalyzedEvents(
         Math.min(newer.ledger.acknowledged(), Math.max(analyzedEvents, later.analyzedEvents)));
   }
