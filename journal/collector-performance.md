@@ -2,10 +2,11 @@
 
 ## Target and result
 
-The target is 1 million events per CPU-second, and twice Kafka storing the same batches. **Neither is met.** With default JVM
-options the collectors reach about 380,000 and Kafka about 690,000. The best collector run, with other options, reached 570,000.
+The target is 1 million events per CPU-second, and twice Kafka storing the same batches. The first is met only in the steady state, and
+**the second is not met.** [docs/collector.md](../docs/collector.md#cost) has the current figures. The first round of tuning ended at
+380,000 with default JVM options, and [the second](#second-round) redesigned the shard.
 
-All runs are `bin/bench ingest` on a 32-core AMD EPYC virtual machine: 3 server processes, 500 connections, 1 million events/s,
+The first round's runs are `bin/bench ingest` on a 32-core AMD EPYC virtual machine: 3 server processes, 500 connections, 1 million events/s,
 25 s of warm-up and 12 s measured, unless noted. CPU is the server processes' user and system time, without the controllers.
 A figure without a range is one run.
 
@@ -38,7 +39,7 @@ A run with the parallel collector did not finish within 125 s. The cause is unkn
 The first benchmark result, 101,000 on a busy machine, was mostly an artifact. With 300 emitters the generator used 48 services, so
 each stock key had 19 call sites and hundreds of signatures. Services now number 400 whenever the emitters allow.
 
-## What is left
+## What the first round left
 
 The profile of the best run is flat.
 
@@ -70,6 +71,47 @@ The last row is no fair ratio: Kafka was saturated, and more partitions were not
 ## Two cores, and the baseline
 
 Three alternating runs each of `baseline` and this version, at 320,000 events/s with all processes on two cores, saturated both
-cores and none finished within 56 s. **There is therefore no measured gain over `baseline`.** The default load is now 40 emitters
+cores and none finished within 56 s. The first round therefore has no measured gain over `baseline`. The default load is now 40 emitters
 per core. On two cores of a busy machine that gave 135,000 events per CPU-second. It was not profiled; three JVMs compiling the same
 code is the likely cause.
+
+## Second round
+
+Runs measure 40 to 60 s after the start, unless noted. Three alternating pairs on an otherwise idle machine gave 321,000, 364,000 and
+416,000 for `baseline`, and 651,000, 631,000 and 845,000 for `10f9464`: 1.8 times, by medians.
+
+The expectation was that shards took 75% of the CPU. A profile of the whole process, with kernel and compiler threads, showed 31%. Sockets,
+replication and the shuffle took 29%, candidates about 17%, compilation 12%, garbage collection 6% and the log 4%. No shard could
+therefore reach twice Kafka alone.
+
+The roofline, with unit costs measured again:
+
+| Work | Per event |
+|---|---|
+| TCP bytes and wake-ups, as above | 0.23 µs |
+| Two buffered, synced writes of 46 bytes at 1.0 ns per byte, deletion included | 0.09 µs |
+| A third of an access: one overlapped cache miss of 15 ns, and 110 bytes written and read at 0.09 ns | 0.01 µs |
+| Total | 0.33 µs |
+
+| Change | Its own gain |
+|---|---|
+| [Pair only what may conflict](pruning.md#pairing-only-what-may-conflict) | Shards: 0.70 to 0.24 µs per event, by profile |
+| Shuffle accesses without decoding labels | 0.070 to 0.047 µs per event, by profile |
+| Lookups skip other traces' events and reuse the zstd context | Small. Decoding went from 0.77 to 0.54 of the time of decompression, which dominates |
+| A Bloom filter before each segment's id index | The scans were 2.5% of CPU. Not measured afterwards under the same lookups |
+| Replies share the tick's write, and pattern usages are merged only for a candidate's patterns | Not measured alone. Both costs grow with the number of peers |
+| Tenuring threshold 1, young generation at most 15% | 602,000 to 708,000, in single runs |
+| Less inlining | C2's total time in three collectors fell from 31 to 18 s, in runs that also differed in the garbage collector. No gain in the measured interval: 708,000 with it, 774,000 without. Kept for cold starts |
+| Two GC threads | No gain that exceeds the range of three runs |
+
+| Rejected | Why |
+|---|---|
+| Serial collector | 873,000 against 708,000, but a full collection of a large heap could exceed the 2 s after which emitters fail over. That pause was not measured |
+| Transparent huge pages | Touching new memory cost 3.0 ns per byte instead of 0.64, and garbage collection took 18 s instead of 4.5 s |
+| Direct I/O | 0.14 ns per byte instead of 1.03 in a separate program, so about 0.08 µs per event. Not built: every lookup and replay would wait for the disk |
+| Poll sockets every 10 ms instead of waking for each batch | Not built. Wake-ups and the cold code after them take about a fifth of the steady state, but the delay would enter clock probes, and their uncertainty decides which schedules a replay may run |
+
+In the steady state, shards take 26% of the CPU, the shuffle 6%, the log's thread 8%, candidates 3%, garbage collection 2% and compilation
+11%. Most of the rest is per batch: wake-ups, socket calls and replication. A separate connection for clock probes would allow the polling above.
+
+Five collectors at 5 million events/s on one machine sustained 3.9 million. The cause was not examined; they wrote 360 MB/s to one disk.
