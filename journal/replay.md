@@ -93,3 +93,11 @@ the schedules of all candidates; the earlier points are now tried only after a r
 Five bundles were rerun against ten kinds of fix. Atomic commands, scripts, `WATCH`, monitors and idempotency keys passed, but a Redis
 lock was `inconclusive`, because the recording says nothing of its key. In a rerun such a key now starts out absent, provided that the
 run writes it or the contested key. Otherwise a new required setting would make every request fail, and pass as a fix.
+
+## Order through a third request
+
+The 1,000-machine run reported a correct job. The schedule read a wallet before the request that opens it, although the job finds its
+wallets in a set that a third request fills only after that one has answered. No bundle was saved, so this reading comes from the
+finding's text. On a saturated host the job had started before the opening, and the seed held the set as the job later saw it.
+Counting every read as a reply from outside would forbid most predicted schedules. Only a read that can have named the contested key
+counts: any earlier read of a job, or one whose result holds an id of the key that the request does not.

@@ -2,10 +2,12 @@ package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayList;
@@ -13,6 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +27,8 @@ import java.util.stream.Stream;
  * <p>A stubbed service is outside even if it is watched, because it may hold a lock in memory.
  */
 public final class OutsideOrder {
+  private static final Pattern ID_TOKEN = Pattern.compile("[A-Za-z]*+\\d[A-Za-z0-9]*+");
+
   private final Map<EventId, List<Edge>> edgesByInput = new HashMap<>();
   private final ReplayPlan plan;
 
@@ -43,7 +50,7 @@ public final class OutsideOrder {
   }
 
   /**
-   * Returns what must happen before the recorded root entry starts, or the recorded call is
+   * Returns what must happen before the recorded root entry starts, or the recorded call or read is
    * answered.
    */
   public List<Edge> listEdges(Event input) {
@@ -108,7 +115,9 @@ public final class OutsideOrder {
     List<Event> received =
         plan.eventsByActor().get(receiver).stream().filter(plan.liveSet()::contains).toList();
     for (Event input : received) {
-      boolean reply = isOutsideCall(input) && input.operation().completion() == Completion.REPLIED;
+      boolean reply =
+          (isOutsideCall(input) || discoversContestedKey(input, received))
+              && input.operation().completion() == Completion.REPLIED;
       if (!reply && !plan.actors().roots().contains(input)) {
         continue;
       }
@@ -176,6 +185,37 @@ public final class OutsideOrder {
                     !edge.certain
                         && input.traceId() == receiverRoot.position().traceId()
                         && edge.output.position().traceId() == senderRoot.position().traceId()));
+  }
+
+  /**
+   * Whether {@code read} may be how its actor learns of the contested key, as a job lists the due
+   * accounts. Its result then comes from outside, through whichever request wrote it.
+   */
+  private boolean discoversContestedKey(Event read, List<Event> actorEvents) {
+    Predicate<Event> contested =
+        event ->
+            event.accesses().stream()
+                .anyMatch(access -> access.resource().overlaps(plan.contested()));
+    if (read.kind() != EventKind.COMMAND
+        || read.accesses().stream().noneMatch(access -> access.type() == AccessType.READ)
+        || !actorEvents.stream().filter(contested).allMatch(access -> precedes(read, access))) {
+      return false;
+    }
+    String result = read.operation().response().toUtf8();
+    return plan.recording()
+        .getTrace(read.position().traceId())
+        .findRootEntry()
+        .map(Event::operation)
+        .filter(
+            root ->
+                root.protocol() == Protocol.JOB
+                    || ID_TOKEN
+                        .matcher(plan.contested().key())
+                        .results()
+                        .map(MatchResult::group)
+                        .anyMatch(
+                            id -> result.contains(id) && !root.request().toUtf8().contains(id)))
+        .isPresent();
   }
 
   private boolean isDeliveredBefore(Event first, Event second) {

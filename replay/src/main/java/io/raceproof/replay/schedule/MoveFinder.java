@@ -130,7 +130,12 @@ final class MoveFinder {
         moves.add(
             new Move(
                 log.findActor(event),
-                futile ? Move.Readiness.FUTILE : Move.Readiness.READY,
+                context
+                    .counterparts()
+                    .findRecorded(log.peekKey(event))
+                    .map(order::getReadiness)
+                    .filter(readiness -> readiness != Move.Readiness.READY)
+                    .orElse(futile ? Move.Readiness.FUTILE : Move.Readiness.READY),
                 () -> releaseCommand(command)));
       } else if (gate instanceof Gate.Call call && isActive(log.findActor(call.event()))) {
         moves.add(calls.createMove(call));

@@ -11,6 +11,24 @@ import org.junit.jupiter.api.Test;
 
 class OutsideOrderTest {
   @Test
+  void keepsReadThatNamesTheContestedKeyAfterTheResponse() {
+    for (long listedId : List.of(4711L, 9L)) {
+      TraceBuilder opening =
+          new TraceBuilder(1, 150, 200).addAccess(160, AccessType.WRITE, "wallet:4711", 50);
+      TraceBuilder sweep =
+          new TraceBuilder(2, 100, 400)
+              .addAccess(300, AccessType.READ, "due", listedId)
+              .addAccess(310, AccessType.READ, "wallet:4711", 50)
+              .addAccess(320, AccessType.WRITE, "wallet:4711", 55);
+
+      assertThat(
+              new OutsideOrder(TraceBuilder.planPair(opening, sweep, Declarations.NONE))
+                  .rulesOutHarm())
+          .isEqualTo(listedId == 4711);
+    }
+  }
+
+  @Test
   void ordersRequestThatStartsAfterTheResponse() {
     ReplayPlan plan =
         TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 300, 8), Declarations.NONE);

@@ -67,7 +67,7 @@ public final class TraceBuilder {
             Protocol.REDIS,
             "redis://127.0.0.1:6379/0",
             RedisCommand.of(type.name()).toBytes(),
-            Bytes.EMPTY,
+            type.isWrite() ? Bytes.EMPTY : Bytes.ofUtf8(":" + summary.number() + "\r\n"),
             Completion.REPLIED);
     return addEvent(
         EventKind.COMMAND,
