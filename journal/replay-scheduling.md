@@ -24,8 +24,8 @@ A collector first offers a witness, which is a few hundred bytes and needs no Ra
 assemble a given class.
 
 1. An untested class with an anomaly goes first, and a quarter of the queue is reserved for such classes.
-2. Other untested classes, repeated anomalies and reruns of reports share the sandboxes 6:1:1. At 3:1:1, bugs without an anomaly
-   still had no replay after 1,000 jobs on 760 signatures ([sandbox-speed.md](sandbox-speed.md#queue-order)).
+2. Other untested classes, repeated anomalies and reruns of reports share the sandboxes 3:1:1. One run at 6:1:1 was worse
+   ([sandbox-speed.md](sandbox-speed.md#queue-order)).
 3. Resamples are admitted only while fewer than four jobs per slot are queued, and run last.
 
 Within a priority, the signature with the fewest tested classes and running jobs is first, so every signature gets one

@@ -101,8 +101,13 @@ Three witnesses of one anomaly were leased at once. With Spring services their d
 signature now gets a second slot only while fewer than a quarter are busy.
 
 With 116 bugs, 2 to 6 without an anomaly were unreported 140 s after the traffic, although 956-1,035 jobs had run on about 760 signatures. Repeated anomalies took a quarter
-of the leases, and half of the rest went to the newest class, usually of a tested signature. Repeats now get one lease in seven, and the newest class
-of an untested signature comes first.
+of the leases, and half of the rest went to the newest class, usually of a tested signature. The newest class of an untested
+signature now comes first. The same change cut repeats to one lease in seven. In one run, every bug without an anomaly was then reported within 198 s, but the 90th
+percentile rose from 70-85 s to 117 s and three bugs with an anomaly were missed. An oracle change made in between explains at least one of the misses. Repeats got their
+quarter back, and that combination has not been measured.
+
+One of the three earlier runs (seed 65) made a false report. The script kept only the first lines of the errors, so its flow is unknown. It did not recur in two more runs of
+that seed, one of them on the same build. A chance false report from masked ids was fixed at about that time, and may be the same one.
 
 ## What is left
 

@@ -26,10 +26,7 @@ final class JobSelector {
       List.of(
           Priority.NEW_CLASS,
           Priority.NEW_CLASS,
-          Priority.NEW_CLASS,
           Priority.REPEATED_ANOMALY,
-          Priority.NEW_CLASS,
-          Priority.NEW_CLASS,
           Priority.NEW_CLASS,
           Priority.RERUN);
 

@@ -96,7 +96,7 @@ class ReplaySchedulingTest {
 
   private List<Witness> leaseOneRotation() throws IOException {
     List<Witness> witnesses = new ArrayList<>();
-    while (witnesses.size() < 7) {
+    while (witnesses.size() < 4) {
       witnesses.add(leaseWitness());
     }
     return witnesses;
