@@ -150,8 +150,10 @@ final class Inputs {
 
   /** Replaces request parameters and ids in {@code text} with a placeholder. */
   String generalizeText(String text) {
+    // A group of a UUID may have no digit.
     return Text.replaceTokens(
-        text, token -> isRequestToken(token) || Text.containsDigit(token) ? "{}" : token);
+        text.replaceAll(ValueMask.UUID_REGEX, "0"),
+        token -> isRequestToken(token) || Text.containsDigit(token) ? "{}" : token);
   }
 
   private static Stream<String> streamMessageValues(Event delivery) {

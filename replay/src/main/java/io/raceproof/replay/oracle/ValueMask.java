@@ -28,10 +28,11 @@ import java.util.stream.Stream;
 /** Replaces the clock readings, random values and allocated ids of one run with placeholders. */
 final class ValueMask {
   static final String ID = "<id>";
+  static final String UUID_REGEX = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
   private static final String TIME_PREFIX = "<time";
   private static final Pattern MASKABLE =
       Pattern.compile(
-          "(?<uuid>\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})"
+          ("(?<uuid>" + UUID_REGEX + ")")
               + "|(?<dateTime>\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:\\d\\d:\\d\\d)(?:\\.\\d+)?"
               + "|(?<epochSeconds>\\d{10})(?:\\d{3}){0,3}(?:\\.\\d+)?(?![A-Za-z0-9])"
               + "|(?<prefix>[A-Za-z]*)(?<number>\\d+)(?![A-Za-z0-9])"

@@ -18,6 +18,15 @@ import org.junit.jupiter.api.Test;
 
 class InputsTest {
   @Test
+  void generalizesUuidWithGroupOfLetters() {
+    StoreState empty = new StoreState(List.of());
+    Inputs inputs = new Inputs(empty, new Run(List.of(), List.of(), empty), List.of());
+
+    assertThat(inputs.generalizeText("58f9b9dd-bbaf-3427-bd2d-3330434ce9c8/discount"))
+        .isEqualTo("{}/discount");
+  }
+
+  @Test
   void takesTheValuesOfStreamEntryAsParameters() {
     String poll = RedisCommand.of("XREAD", "STREAMS", "events", "0").toBytes().toUtf8();
     String entry =
