@@ -38,3 +38,14 @@ after classification. The load average was near 100 on 32 cores, which the first
 Of 166 profile samples in the hook, 24 were a regular expression in key pattern inference, 19 parsed and reformatted
 timestamps, and 36 classified statements, commits twice. The three were changed together, and the noise is too large
 to divide the gain among them.
+
+## Moving the work off the request's thread
+
+The hook redacted and encoded each statement on the request's thread, and classified it twice: before execution, for the keys
+that hold windows open, and after it. Those keys are now computed only on demand, and the rest runs on the emitter's thread.
+
+In one run of `bin/bench stacks --compare`, with five alternating rounds at a load average near 130, the added CPU on
+PostgreSQL fell from 280 to 190 µs. The same run showed 180 and 90 µs on gRPC, whose code had not changed, so it does not
+prove the gain. Profiles of two different services agree with it: classification took 47 µs beside a bare 530 before, and 1.2%
+of all samples after. Copying fields character by character was then the largest part, at 2.5%, and got a fast path that
+was not timed alone. Later runs gave 100 and 150 µs.
