@@ -130,8 +130,9 @@ extrapolated from machines that were 42% busy at 2.4 checkouts/s each. It was pr
 before the load, and three were at the end.
 
 It also reported `cashback/recheck`, a correct flow. The report says that a job read an absent balance and overwrote a concurrent write.
-That fits a schedule that reorders the job with the request that opens the wallet, which production orders through a third request, the
-enrolment. The bundle was not saved, so this is an inference.
+The schedule reordered the job with the request that opens the wallet, which production orders through a third request, the enrolment.
+The flow alone did not reproduce it on one machine. A 400 ms delay before the job's first read did, with the same finding id: the job starts
+before the wallet is opened, and learns of it from a read. After [the fix](replay.md), the same command made no report.
 
 The run was planned with almost no slack. Copying the builds took 166 s instead of about 40 s, and the machines had to be released
 before the hosts' audits and CPU samples were fetched. The run still exceeded its budget. A future run should send those results to one
