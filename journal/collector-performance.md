@@ -78,7 +78,9 @@ code is the likely cause.
 ## Second round
 
 Runs measure 40 to 60 s after the start, unless noted. Three alternating pairs on an otherwise idle machine gave 321,000, 364,000 and
-416,000 for `baseline`, and 651,000, 631,000 and 845,000 for `10f9464`: 1.8 times, by medians.
+416,000 for `baseline`, and 651,000, 631,000 and 845,000 for `10f9464`: 1.8 times, by medians. Beside Kafka, `41c6cb2` gave
+708,000 against 816,000, and `19eeda0` 600,000 against 643,000. The one steady-state run, on `41c6cb2`, gave 1,224,000. Kafka has no
+steady-state figure, because the machine failed during that run, for an unknown reason.
 
 The expectation was that shards took 75% of the CPU. A profile of the whole process, with kernel and compiler threads, showed 31%. Sockets,
 replication and the shuffle took 29%, candidates about 17%, compilation 12%, garbage collection 6% and the log 4%. No shard could
