@@ -171,3 +171,59 @@ agreed on a cluster time, the same history passed without that allowance, with 4
 
 The synthetic emitters run inside the test, so they are always of the new release. In an upgrade they start after the nodes, and until
 then the load comes through the old agent.
+
+### What the extended test found
+
+These runs shared eight busy cores. Each seed ran once on the build shown, unless it is listed twice.
+
+| Commit | Seed | Run | Faults | Violations |
+|---|---|---|---|---|
+| `dee98dc` | 401 | Single faults | 7 | A full disk during an election left an empty `raft-meta`, and that controller never recovered |
+| `dee98dc` | 402 | `clocks` | 11 | 36 lost updates without a finding, from a spread of 2 s. Their timestamps did not overlap |
+| `dee98dc` | 403 | New kinds | 5 | None |
+| `1456638` | 404 | `offline_upgrade` from `dee98dc` | 1 | None |
+| `7f3ec43` | 405 | Overlap 3 | 12 | None |
+| `359edc9` | 406 | `churn` | 13 | After SIGTERM a request wrote 50 ms after the last seal, in no batch and no gap. A race 2 s after a kill stayed `incomplete` |
+| `50ab233` | 407 | `clocks` | 11 | 18 without a finding. A restarted collector gave emitters its own time before it had heard its peers |
+| `b2a1254` | 408 | Overlap 3 | 12 | 1 without a finding: incomplete offers were rate-limited, and the witness expired first |
+| `f3b2c73` | 202 | Single faults | 17 | 8 of the same |
+| `d3ea9b0` | 409 | `overload` | 1 | 75% of the capacity |
+| `1c78b6d` | 410 | Overlap 3, four collectors | 18 | None |
+| `6174c9e` | 411 | `upgrade` from `b2a1254` | 1 | None |
+| `19727e2` | 408 | Overlap 3, starved | 9 | 28 without a finding, all over 120 s late. Late accesses were evicted on arrival |
+| `20267b9` | 412 | Overlap 2, starved | 4 | 12 of the same, and 9 whose witnesses were discarded while a holder of their batches restarted |
+| `19727e2`, `20267b9` | 413, 414 | `destroy`, `withhold` | 11 | None |
+| `19727e2` | 415 | `clocks`, starved | 11 | 176 without a finding, and 3 reports after 321 to 445 s |
+| `4d61e01` | 416 | `churn` | 12 | None |
+| `f433ae3` | 417 | `clocks` | 11 | 345 without a finding. The log replay yielded to ingestion and did not end for four minutes |
+| `f433ae3` | 418 | Overlap 3 | 18 | A Raft snapshot received from the leader was not fsynced. After a power loss of all nodes there was no leader again |
+| `bd6589c` | 419 | Overlap 3 | 27 | Acknowledged batches were lost: a second disk was erased 5 s after `/readyz`, before the first one's batches were copied. A batch that no collector received was later counted as analyzed |
+| `bd6589c` | 420 | Overlap 3 | 33 | 2 races up to 9 s after an emitter's exit stayed `incomplete`; a collector was cut off |
+| `c31c1a5` | 421 | `clocks` | 11 | None |
+| `10f9464` | 422 | Overlap 3 | 33 | 1 race 6.5 s after a kill stayed `incomplete`; a collector was paused |
+| `f5205b6` | 423 | `upgrade` from `dee98dc` | 1 | None |
+
+Each cause led to a change in the product, but the late dating of a death in seeds 420 and 422 was only shortened. No rule was loosened.
+
+Mistakes of the test and its use:
+
+- The four starved clusters ran together because of a scheduling error. Their failures were real, so they count.
+- In seed 417 the stall began and ended with the widest skews, and clocks were the first suspect. The restarts were the cause.
+- Seed 418 left no history, because a failed bundle download ended the test. That is now a violation.
+- The first drains took over a minute, after which no batch from before them was recent enough to count. The batches before a drain's end
+  are now counted too.
+
+### Final round
+
+On `d1ce3ab`, eight random runs had 252 faults and seven scenarios 38. [The manual](../docs/guarantees.md#results) lists each run. The aim of
+200 faults without a violation was missed: the six clean runs add up to 186, and two runs failed. Seed 418 was repeated because its fault had
+been fixed; a seed does not fix timing, so its pass is weak evidence of that. Seeds 512 to 514 were added to reach 200 faults, before any random
+run had ended.
+
+| Seed | Faults at the time | Violations |
+|---|---|---|
+| 501 | The leader was down with a corrupt segment and a second collector was cut off, when an emitter was killed | 17 probes of another service, 14 to 16 s after the kill, stayed `incomplete`. Probably the killed service had over 255 key patterns by then, so that its silence affected all |
+| 512 | The controllers were partitioned 1.3 s after a kill | 1 race, 2.6 s after the kill, stayed `incomplete` |
+
+A cluster that cannot probe has no evidence of the time of death, so `incomplete` is the safe answer. But the design promises that only the
+seconds before the death are affected, and the rule keeps its margin of 2 s.
