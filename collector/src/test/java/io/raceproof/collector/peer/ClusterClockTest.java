@@ -45,7 +45,8 @@ class ClusterClockTest {
     runTicks(1, 2_000_000);
 
     assertThat(hosts).extracting(Host::measureError).containsOnly(0L);
-    assertThat(hosts.get(0).clock.getSpreadMicros()).isLessThan(2 * LATENCY_MICROS);
+    // The allowance for drift is 100 ppm of the 2.1 s since the previous reading.
+    assertThat(hosts.get(0).clock.getSpreadMicros()).isEqualTo(LATENCY_MICROS + 210);
   }
 
   @ParameterizedTest
@@ -122,6 +123,15 @@ class ClusterClockTest {
 
     assertThat(hosts).extracting(Host::measureError).containsExactly(0L, HOUR_MICROS);
     assertThat(hosts.get(0).clock.getSpreadMicros()).isEqualTo(HOUR_MICROS + LATENCY_MICROS);
+    assertThat(hosts.stream().mapToLong(this::measureEmitterUncertainty).sum())
+        .isEqualTo(HOUR_MICROS + LATENCY_MICROS);
+  }
+
+  private long measureEmitterUncertainty(Host collector) {
+    HybridClock emitter = new HybridClock(() -> nowMicros);
+    emitter.setCollectorSpread(collector.clock.getSpreadMicros());
+    emitter.applyProbe(nowMicros, collector.clock.getWallMicros(), nowMicros);
+    return emitter.getUncertaintyMicros();
   }
 
   private void addHosts(long... skewsMicros) {

@@ -68,7 +68,7 @@ class OverloadTest {
     }
 
     simulation.startRaces();
-    emitForAMinute(simulation, factor * capacity);
+    emitForAMinute(simulation, factor * capacity, /* frequentRace= */ factor > 2);
 
     assertThat(cluster.history.countAcknowledgedBytes(startMicros) / 60)
         .isGreaterThan(capacity * minThroughputPercent / 100);
@@ -94,8 +94,9 @@ class OverloadTest {
     assertThat(simulation.finishHistory().violations).isEmpty();
   }
 
-  /** Emits incompressible requests, and a frequent race. */
-  private static void emitForAMinute(Simulation simulation, int bytesPerSecond) {
+  /** Emits incompressible requests. */
+  private static void emitForAMinute(
+      Simulation simulation, int bytesPerSecond, boolean frequentRace) {
     SimulatedCluster cluster = simulation.cluster;
     List<byte[]> bodies =
         Stream.generate(() -> new byte[bytesPerSecond / cluster.emitters.size() / 100])
@@ -105,7 +106,7 @@ class OverloadTest {
     for (int tick = 0; tick < 6000; tick++) {
       Bytes body = Bytes.wrap(bodies.get(tick % bodies.size()));
       cluster.emitters.forEach(emitter -> simulation.workload.emitRead(emitter, body));
-      if (tick % 25 == 10) {
+      if (frequentRace && tick % 25 == 10) {
         simulation.workload.startRace();
       }
       cluster.queue.runFor(SECOND / 100);

@@ -6,6 +6,7 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
+import io.raceproof.replay.sandbox.ClassSharing;
 import io.raceproof.replay.sandbox.LocalTestbed;
 import io.raceproof.replay.sandbox.ProcessPool;
 import io.raceproof.replay.sandbox.SandboxException;
@@ -106,7 +107,15 @@ public final class SandboxHost {
   private Verdict replayCandidate(Candidate candidate, Function<Candidate, Verdict> replay) {
     long startNanos = System.nanoTime();
     long launchCount = testbed.getProcessPool().countLaunches();
-    Verdict verdict = replayWithRelocation(candidate, replay);
+    ClassSharing sharing = testbed.getProcessPool().getClassSharing();
+    Verdict verdict;
+    int disabledCount;
+    // A service that fails loses its class archive, which may be what crashed its JVM.
+    do {
+      disabledCount = sharing.countDisabledServices();
+      verdict = replayWithRelocation(candidate, replay);
+    } while (verdict instanceof Verdict.Inconclusive
+        && sharing.countDisabledServices() > disabledCount);
     LoggerFactory.getLogger(SandboxHost.class)
         .debug(
             "{} in {} ms with {} process starts: anomaly {} at {}",

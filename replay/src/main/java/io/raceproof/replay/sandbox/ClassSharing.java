@@ -101,6 +101,10 @@ public final class ClassSharing {
     return disabledServices.add(service);
   }
 
+  public synchronized int countDisabledServices() {
+    return disabledServices.size();
+  }
+
   private Path getListFile(long processKey) {
     return Path.of(settings.scratchDirectory(), "classes-" + processKey + ".txt");
   }
