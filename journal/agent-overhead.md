@@ -151,3 +151,12 @@ This is an estimate, for 2.6 KB per request with warm caches.
 
 That is about 5 µs. What remains above it is spread over about a hundred places, and the costs in code that does almost nothing
 suggest cache misses. With bodies of 20 KB on average, zstd is 37% of the emitter's time, and redaction about 25%.
+
+## Against the baseline
+
+Three runs of ed3e313 alternated with three of tag `baseline`, which was given the benchmark's sources from 0dfcf83. Without JIT
+threads, the added CPU fell from 199, 200 and 188 µs to 78, 95 and 70 µs, beside OpenTelemetry's 69, 85 and 78 µs.
+
+That is worse than the 75, 71 and 45 µs of 19727e2 above. OpenTelemetry's mean also rose between the two sets, by 10 µs against
+our 17. Whether the rest is noise or a later change to the hooks is unknown. The emitter's threads stayed at 41 µs, so the row
+marked "Later" showed no gain.
