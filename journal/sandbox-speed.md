@@ -113,3 +113,10 @@ that seed, one of them on the same build. A chance false report from masked ids 
 
 Slots do not share warm processes, so more slots mean more first starts: 70, 87 and 111 starts for the same fleet on 1, 2 and 4 workers. A benign job runs up to
 48 schedules before the next signature gets its first. Classes in a Spring Boot jar's nested jars are not archived.
+
+## A crash on multi-release jars
+
+With class archives, three of three PostgreSQL fleet runs had a service JVM crash in the sandbox. The one run that showed
+its frame had a SIGSEGV in `check_shared_class_file_load_hook`, where the JVM rereads an archived class for an agent. pgJDBC has
+a class that exists only under `META-INF/versions`. With versioned classes left out of the list, the next run used its
+archive, had no crash and found 9 of 9. The worker's own JDK decides which versions count, so a class for a newer JDK can still be archived.

@@ -4,6 +4,8 @@ import io.raceproof.replay.isolation.Isolation;
 import io.raceproof.replay.isolation.ProcessTrees;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,18 +42,34 @@ final class ArchiveBuilder {
     return directory.resolve("classes.jsa");
   }
 
-  static void mergeClassList(Path directory, String text) throws IOException {
+  static void mergeClassList(Path directory, ClassList list) throws IOException {
     Path listFile = getListFile(Files.createDirectories(directory));
     Set<String> entries =
         new LinkedHashSet<>(Files.exists(listFile) ? Files.readAllLines(listFile) : List.of());
     // JDK 17 crashes in the JIT compiler if the archive holds the agent's classes.
     ENTRY
-        .matcher(text)
+        .matcher(list.text())
         .results()
         .map(match -> match.group(1))
         .filter(entry -> !entry.contains("io/raceproof/"))
         .forEach(entries::add);
+    List<URL> classPath = new ArrayList<>();
+    for (Path jar : list.build().listClassPath()) {
+      classPath.add(jar.toUri().toURL());
+    }
+    try (URLClassLoader jars = new URLClassLoader(classPath.toArray(URL[]::new), null)) {
+      entries.removeIf(entry -> isVersioned(entry, jars));
+    }
     Files.write(listFile, entries);
+  }
+
+  /**
+   * Whether the entry's class comes from a multi-release jar's versioned directory. For an agent,
+   * JDK 17 rereads an archived class from the jar's root, and crashes if it is not there.
+   */
+  private static boolean isVersioned(String entry, URLClassLoader jars) {
+    URL file = jars.findResource(entry.replaceFirst("^@\\S+ (\\S+).*", "$1") + ".class");
+    return file != null && file.getPath().contains("!/META-INF/versions/");
   }
 
   static void buildArchive(Path directory, Build build, Isolation isolation) throws IOException {

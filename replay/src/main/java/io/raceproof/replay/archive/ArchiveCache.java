@@ -109,7 +109,7 @@ public final class ArchiveCache implements AutoCloseable {
 
   private void storeClassList(Entry entry, ClassList list, boolean last) {
     try {
-      ArchiveBuilder.mergeClassList(entry.directory, list.text());
+      ArchiveBuilder.mergeClassList(entry.directory, list);
       if (last) {
         ArchiveBuilder.buildArchive(entry.directory, entry.build, isolation);
         synchronized (this) {
