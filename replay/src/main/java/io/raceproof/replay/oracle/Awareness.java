@@ -69,7 +69,7 @@ final class Awareness {
             solo -> {
               Behavior alone = getBehavior(solo, actor);
               return !actual.responseClasses().equals(alone.responseClasses())
-                  || !actual.actions().containsAll(alone.actions())
+                  || actual.skipsActionOf(alone)
                   || (hasLostClaim(solo, actor) && !writesBackAsIn(solo, actor));
             });
   }

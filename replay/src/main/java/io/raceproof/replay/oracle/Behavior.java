@@ -37,6 +37,10 @@ record Behavior(Set<String> responseClasses, Set<Action> actions, Set<String> am
     return new Behavior(run.classifyResponses(actor), actions, amounts);
   }
 
+  boolean skipsActionOf(Behavior other) {
+    return !actions.containsAll(other.actions);
+  }
+
   Set<List<CodeFrame>> collectCode() {
     return actions.stream().map(Action::frames).collect(Collectors.toSet());
   }

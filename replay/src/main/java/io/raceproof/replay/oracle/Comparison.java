@@ -97,11 +97,9 @@ final class Comparison {
                                 listSerialRuns().stream()
                                     .anyMatch(
                                         serial ->
-                                            !awareness
+                                            awareness
                                                 .getBehavior(serial, actor)
-                                                .actions()
-                                                .containsAll(
-                                                    awareness.getBehavior(solo, actor).actions())))
+                                                .skipsActionOf(awareness.getBehavior(solo, actor))))
                         .isPresent());
   }
 

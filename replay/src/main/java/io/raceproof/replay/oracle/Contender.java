@@ -41,7 +41,7 @@ record Contender(
             && (!leading.responseClasses().equals(following.responseClasses())
                 || !listCodes(comparison, baseline, actor)
                     .equals(listCodes(comparison, after, actor)))
-            && !following.actions().containsAll(leading.actions())
+            && following.skipsActionOf(leading)
             && baseline.answersMutation(actor);
     return Optional.of(
         new Contender(
@@ -79,7 +79,7 @@ record Contender(
 
   /** Whether the actor skips a mutation when it follows. */
   boolean backsOff() {
-    return !following.actions().containsAll(leading.actions());
+    return following.skipsActionOf(leading);
   }
 
   boolean hasGain() {

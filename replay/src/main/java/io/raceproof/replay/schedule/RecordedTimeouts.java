@@ -108,13 +108,7 @@ final class RecordedTimeouts {
   }
 
   private boolean followsAbandonedLockAttempt(Gate.Timer timer) {
-    return log.getCompletedSteps().stream()
-        .map(RunStep::event)
-        .filter(
-            event ->
-                event.position().traceId() == timer.traceId()
-                    && event.getPath().compareTo(timer.path()) < 0)
-        .max(Comparator.comparing(Event::getPath))
+    return RunLog.findEventBefore(timer, log.getCompletedSteps())
         .filter(event -> !Events.isWrite(event) && isAbandonedLockAttempt(event))
         .isPresent();
   }

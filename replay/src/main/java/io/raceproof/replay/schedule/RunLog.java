@@ -11,12 +11,14 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.sandbox.Gate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The steps of a run in progress, and which actor each belongs to. Not thread-safe. */
@@ -43,16 +45,21 @@ final class RunLog {
   /** A timer has no label, so it takes the unjoined branches of its task's nearest earlier step. */
   int findActor(Gate.Timer timer) {
     List<StepPath> unjoined =
-        releasedSteps.values().stream()
-            .map(RunStep::event)
-            .filter(
-                event ->
-                    event.position().traceId() == timer.traceId()
-                        && event.getPath().compareTo(timer.path()) < 0)
-            .max(Comparator.comparing(Event::getPath))
+        findEventBefore(timer, releasedSteps.values())
             .map(event -> event.position().label().unjoined())
             .orElse(List.of());
     return findActor(timer.traceId(), new Label(timer.path(), unjoined, false));
+  }
+
+  /** Finds the event of {@code steps} that is nearest before {@code timer} in its trace. */
+  static Optional<Event> findEventBefore(Gate.Timer timer, Collection<RunStep> steps) {
+    return steps.stream()
+        .map(RunStep::event)
+        .filter(
+            event ->
+                event.position().traceId() == timer.traceId()
+                    && event.getPath().compareTo(timer.path()) < 0)
+        .max(Comparator.comparing(Event::getPath));
   }
 
   private int findActor(long traceId, Label label) {
