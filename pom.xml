@@ -12,10 +12,19 @@
 
   <modules>
     <module>protocol</module>
+    <module>payload</module>
+    <module>stores/api</module>
+    <module>stores/redis</module>
+    <module>stores/sql</module>
+    <module>stores/kafka</module>
+    <module>stores/rabbitmq</module>
     <module>emitter</module>
     <module>agent</module>
     <module>analysis</module>
     <module>collector</module>
+    <module>oracle</module>
+    <module>checker</module>
+    <module>sandbox</module>
     <module>replay</module>
     <module>controller</module>
     <module>server</module>
@@ -40,6 +49,51 @@
       <dependency>
         <groupId>io.raceproof</groupId>
         <artifactId>raceproof-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-payload</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-stores-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-stores-redis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-stores-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-stores-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-stores-rabbitmq</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-oracle</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-sandbox</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

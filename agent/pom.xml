@@ -21,6 +21,22 @@
       <artifactId>raceproof-emitter</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-redis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-rabbitmq</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm-commons</artifactId>
       <version>9.11.1</version>
@@ -292,17 +308,19 @@
                   </includes>
                   <excludes>
                     <exclude>io/raceproof/protocol/json/**</exclude>
+                    <exclude>io/raceproof/stores/api/**</exclude>
+                    <exclude>io/raceproof/stores/*/server/**</exclude>
                   </excludes>
                 </filter>
               </filters>
               <relocations>
                 <!-- The bootstrap loader cannot see java.sql, but the JDBC hook's package can. -->
                 <relocation>
-                  <pattern>io.raceproof.protocol.sql.JdbcValues</pattern>
+                  <pattern>io.raceproof.stores.sql.model.JdbcValues</pattern>
                   <shadedPattern>io.raceproof.agent.hook.jdbc.JdbcValues</shadedPattern>
                 </relocation>
                 <relocation>
-                  <pattern>io.raceproof.protocol.sql.ConstraintReader</pattern>
+                  <pattern>io.raceproof.stores.sql.model.ConstraintReader</pattern>
                   <shadedPattern>io.raceproof.agent.hook.jdbc.ConstraintReader</shadedPattern>
                 </relocation>
                 <relocation>

@@ -2,75 +2,123 @@ package io.raceproof.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules of docs/architecture.md. */
 class ModuleBoundariesIT {
-  private static final List<String> MODULES =
-      List.of(
-          "protocol",
-          "emitter",
-          "agent",
-          "analysis",
-          "collector",
-          "replay",
-          "controller",
-          "server");
+  private static final Path ROOT = Path.of(System.getProperty("raceproof.root"));
+  private static final List<String> STORE_DEPENDENCIES =
+      List.of("protocol", "payload", "stores/api");
+  private static final Map<String, List<String>> DEPENDENCIES =
+      Map.ofEntries(
+          Map.entry("fleet", List.of()),
+          Map.entry("protocol", List.of()),
+          Map.entry("payload", List.of("protocol")),
+          Map.entry("stores/api", List.of("protocol")),
+          Map.entry("stores/redis", STORE_DEPENDENCIES),
+          Map.entry("stores/sql", STORE_DEPENDENCIES),
+          Map.entry("stores/kafka", STORE_DEPENDENCIES),
+          Map.entry("stores/rabbitmq", STORE_DEPENDENCIES),
+          Map.entry("emitter", List.of("protocol")),
+          Map.entry(
+              "agent",
+              List.of(
+                  "protocol",
+                  "payload",
+                  "emitter",
+                  "stores/redis",
+                  "stores/sql",
+                  "stores/kafka",
+                  "stores/rabbitmq")),
+          Map.entry("analysis", List.of("protocol")),
+          Map.entry("collector", List.of("protocol", "analysis")),
+          Map.entry("oracle", List.of("protocol", "payload")),
+          Map.entry("checker", List.of("protocol", "payload")),
+          Map.entry("sandbox", STORE_DEPENDENCIES),
+          Map.entry(
+              "replay",
+              List.of(
+                  "protocol",
+                  "payload",
+                  "stores/api",
+                  "analysis",
+                  "oracle",
+                  "checker",
+                  "sandbox",
+                  "stores/redis",
+                  "stores/sql",
+                  "stores/kafka",
+                  "stores/rabbitmq")),
+          Map.entry("controller", List.of("protocol")),
+          Map.entry(
+              "server",
+              List.of(
+                  "protocol",
+                  "payload",
+                  "collector",
+                  "controller",
+                  "oracle",
+                  "checker",
+                  "sandbox",
+                  "replay")));
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .importPaths(
-              Stream.concat(MODULES.stream(), Stream.of("fleet"))
-                  .map(
-                      module ->
-                          Path.of(
-                              System.getProperty("raceproof.root"), module, "target", "classes"))
+              DEPENDENCIES.keySet().stream()
+                  .map(module -> ROOT.resolve(module + "/target/classes"))
                   .toList());
 
   @Test
   void modulesDependOnlyOnThoseBelowThem() {
-    LayeredArchitecture architecture =
-        layeredArchitecture()
-            .consideringOnlyDependenciesInLayers()
-            .layer("fleet")
-            .definedBy("com.woodvale..");
-    for (String module : MODULES) {
-      architecture = architecture.layer(module).definedBy("io.raceproof." + module + "..");
+    LayeredArchitecture architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String module : DEPENDENCIES.keySet()) {
+      architecture =
+          architecture
+              .optionalLayer(module)
+              .definedBy(
+                  module.equals("fleet")
+                      ? "com.woodvale.."
+                      : "io.raceproof." + module.replace('/', '.') + "..");
     }
-    architecture
-        .whereLayer("fleet")
-        .mayNotAccessAnyLayer()
-        .whereLayer("protocol")
-        .mayNotAccessAnyLayer()
-        .whereLayer("emitter")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("agent")
-        .mayOnlyAccessLayers("protocol", "emitter")
-        .whereLayer("analysis")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("collector")
-        .mayOnlyAccessLayers("protocol", "analysis")
-        .whereLayer("replay")
-        .mayOnlyAccessLayers("protocol", "analysis")
-        .whereLayer("controller")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "collector", "controller", "replay")
-        .check(CLASSES);
+    for (Map.Entry<String, List<String>> module : DEPENDENCIES.entrySet()) {
+      architecture =
+          module.getValue().isEmpty()
+              ? architecture.whereLayer(module.getKey()).mayNotAccessAnyLayer()
+              : architecture
+                  .whereLayer(module.getKey())
+                  .mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
+    }
+    architecture.check(CLASSES);
+  }
+
+  @Test
+  void everyPackageStatesItsJob() throws IOException {
+    for (String module : DEPENDENCIES.keySet()) {
+      try (Stream<Path> files = Files.walk(ROOT.resolve(module + "/src/main/java"))) {
+        assertThat(files.filter(Files::isRegularFile).map(Path::getParent).distinct())
+            .allSatisfy(directory -> assertThat(directory.resolve("package-info.java")).exists());
+      }
+    }
   }
 
   @Test
   void analysisAndOracleUseNoIoThreadsOrWallClock() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.raceproof.analysis..", "io.raceproof.replay.oracle..")
+        .resideInAnyPackage(
+            "io.raceproof.analysis..", "io.raceproof.oracle..", "io.raceproof.checker..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
@@ -94,7 +142,12 @@ class ModuleBoundariesIT {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "com.fasterxml..", "org.agrona..", "org.slf4j..", "io.raceproof.protocol.json..")
+            "com.fasterxml..",
+            "org.agrona..",
+            "org.slf4j..",
+            "io.raceproof.protocol.json..",
+            "io.raceproof.stores.api..",
+            "io.raceproof.stores.*.server..")
         .check(CLASSES);
   }
 }

@@ -1,6 +1,6 @@
 package io.raceproof.agent.redact;
 
-import io.raceproof.protocol.serial.JavaSerialization;
+import io.raceproof.payload.serial.JavaSerialization;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;

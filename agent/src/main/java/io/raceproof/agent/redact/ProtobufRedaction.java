@@ -1,11 +1,11 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.payload.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.MessageSchema.Kind;
+import io.raceproof.payload.protobuf.MessageSchema.Member;
+import io.raceproof.payload.protobuf.WireField;
+import io.raceproof.payload.protobuf.WireField.WireType;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.protobuf.MessageSchema;
-import io.raceproof.protocol.protobuf.MessageSchema.Kind;
-import io.raceproof.protocol.protobuf.MessageSchema.Member;
-import io.raceproof.protocol.protobuf.WireField;
-import io.raceproof.protocol.protobuf.WireField.WireType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

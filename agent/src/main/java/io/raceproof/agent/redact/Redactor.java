@@ -1,7 +1,7 @@
 package io.raceproof.agent.redact;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.redis.SpringSessions;
+import io.raceproof.stores.redis.model.SpringSessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

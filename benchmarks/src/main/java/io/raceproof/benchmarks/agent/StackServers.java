@@ -2,8 +2,8 @@ package io.raceproof.benchmarks.agent;
 
 import com.example.bench.Stack;
 import io.raceproof.benchmarks.JavaProcesses;
-import io.raceproof.replay.store.StoreEnvironment;
-import io.raceproof.replay.store.StoreSet;
+import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
 import java.io.IOException;
 import java.util.Locale;

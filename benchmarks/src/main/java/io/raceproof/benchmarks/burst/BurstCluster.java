@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.sandbox.ProcessCpu;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.replay.sandbox.SandboxLog;
+import io.raceproof.sandbox.testbed.SandboxLog;
 import io.raceproof.server.rpc.Polling;
 import java.io.Closeable;
 import java.io.IOException;

@@ -21,11 +21,6 @@ public record RecordedRequest(String method, String uri, List<HttpHeader> header
         HttpBody.readFrom(reader));
   }
 
-  /** Returns the content to compare and display, which for a gRPC message is JSON. */
-  public Bytes decodeBody() {
-    return GrpcMapping.decodeBody(headers, body);
-  }
-
   public Bytes encode() {
     ByteWriter writer = new ByteWriter(128);
     writer.writeString(method);

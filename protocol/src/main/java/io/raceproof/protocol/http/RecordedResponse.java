@@ -14,11 +14,6 @@ public record RecordedResponse(int status, List<HttpHeader> headers, HttpBody bo
         reader.readVarInt(), HttpHeader.readAll(reader), HttpBody.readFrom(reader));
   }
 
-  /** Returns the content to compare and display, which for a gRPC message is JSON. */
-  public Bytes decodeBody() {
-    return GrpcMapping.decodeBody(headers, body);
-  }
-
   public Bytes encode() {
     ByteWriter writer = new ByteWriter(64);
     writer.writeVarLong(status);

@@ -1,8 +1,8 @@
 package io.raceproof.replay.host;
 
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.replay.archive.ClassList;
-import io.raceproof.replay.sandbox.ServiceCheck;
+import io.raceproof.sandbox.archive.ClassList;
+import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.replay.archive.ClassArchive;
 import io.raceproof.replay.proof.ProvenCauses;
+import io.raceproof.sandbox.archive.ClassArchive;
 import java.util.Map;
 
 /** A job that a worker sends to its {@link SandboxHost}. */

@@ -1,8 +1,8 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.StoreState;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.StoreState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.raceproof.replay.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.redis.RedisText;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.run.StoredValue;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +36,9 @@ final class Cells {
         Resource resource =
             mask.maskResource(
                 new Resource(
-                    entry.key().store(), entry.key().key(), RedisText.escapeBytes(element.name())));
+                    entry.key().store(),
+                    entry.key().key(),
+                    DisplayText.escapeBytes(element.name())));
         String text = Text.decodeBytes(element.value());
         if (entry.value().shape() == StoredValue.Shape.SEQUENCE) {
           countElement(resource, "", text);

@@ -1,8 +1,8 @@
 package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.run.Run;
 import io.raceproof.replay.run.Experiment;
-import io.raceproof.replay.run.Run;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,9 +1,10 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
-import io.raceproof.replay.run.RunStep;
+import io.raceproof.protocol.run.RunStep;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +100,7 @@ final class DuplicateEffectRule implements HarmRule {
     List<String> bodies =
         calls.stream()
             .flatMap(call -> call.findResponse().stream())
-            .map(response -> Text.decodeBytes(response.decodeBody()))
+            .map(response -> Text.decodeBytes(HttpBodies.decodeBody(response)))
             .distinct()
             .toList();
     boolean sameReceipt =

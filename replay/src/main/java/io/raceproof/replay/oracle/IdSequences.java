@@ -3,7 +3,7 @@ package io.raceproof.replay.oracle;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
-import io.raceproof.replay.run.Run;
+import io.raceproof.protocol.run.Run;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
-import io.raceproof.replay.run.RunStep;
+import io.raceproof.protocol.run.RunStep;
 import java.util.List;
 import java.util.Optional;
 

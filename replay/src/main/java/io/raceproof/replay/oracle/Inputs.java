@@ -1,5 +1,6 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -7,14 +8,14 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.protocol.kafka.KafkaOperation;
-import io.raceproof.protocol.rabbitmq.RabbitOperation;
-import io.raceproof.protocol.redis.RedisDelivery;
-import io.raceproof.protocol.redis.RedisPoll;
-import io.raceproof.protocol.redis.Resp;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.kafka.model.KafkaOperation;
+import io.raceproof.stores.rabbitmq.model.RabbitOperation;
+import io.raceproof.stores.redis.model.RedisDelivery;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -61,7 +62,7 @@ final class Inputs {
   Inputs(StoreState seed, Run run, List<String> pathParameters) {
     for (StoreState.Entry entry : seed.entries()) {
       Text.splitTokens(entry.key().key()).forEach(keyTokens::add);
-      Text.splitTokens(entry.value().toDisplayText()).forEach(storedTokens::add);
+      Text.splitTokens(DisplayText.describeValue(entry.value())).forEach(storedTokens::add);
     }
     for (RunStep step : run.steps()) {
       Event event = step.event();

@@ -1,14 +1,15 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.sql.SqlKeys;
-import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.protocol.witness.PatternUsage;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoredValue;
+import io.raceproof.stores.sql.model.SqlKeys;
+import io.raceproof.stores.sql.model.SqlValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -211,7 +212,7 @@ final class InsertedRows {
   private static boolean isReturnedId(MaskedRun run, int actor, String value) {
     return run.listAnswers(actor).stream()
         .flatMap(answer -> Responses.decodeResponse(answer).stream())
-        .map(response -> Text.decodeBytes(response.decodeBody()))
+        .map(response -> Text.decodeBytes(HttpBodies.decodeBody(response)))
         .anyMatch(body -> run.mask().findGeneratedIds(value).stream().anyMatch(body::contains));
   }
 }

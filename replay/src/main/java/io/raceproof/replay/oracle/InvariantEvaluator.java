@@ -13,10 +13,10 @@ import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelRuntime;
+import io.raceproof.payload.serial.JavaSerialization;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Invariant;
-import io.raceproof.protocol.serial.JavaSerialization;
-import io.raceproof.replay.run.StoredValue;
+import io.raceproof.protocol.run.StoredValue;
 import java.util.Map;
 import java.util.stream.Collectors;
 

@@ -1,11 +1,12 @@
 package io.raceproof.replay.oracle;
 
 import dev.cel.runtime.CelEvaluationException;
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.Invariant;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Harm;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.run.StoredValue;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -57,7 +58,7 @@ record InvariantRule(InvariantEvaluator evaluator) implements HarmRule {
             evaluator.usesPrevious() ? Harm.ORDER_VIOLATION : Harm.INVARIANT_VIOLATION,
             entry.key().key()
                 + " ends as "
-                + entry.value().toDisplayText()
+                + DisplayText.describeValue(entry.value())
                 + ", which violates invariant "
                 + invariant.name()
                 + " ("

@@ -1,5 +1,6 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Access;
@@ -222,7 +223,7 @@ final class KeyRoles {
         Stream.concat(
                 write.run.listAnswers(actor).stream()
                     .flatMap(answer -> Responses.decodeResponse(answer).stream())
-                    .map(response -> Text.decodeBytes(response.decodeBody())),
+                    .map(response -> Text.decodeBytes(HttpBodies.decodeBody(response))),
                 write
                     .run
                     .streamWrites(actor)

@@ -1,12 +1,12 @@
 package io.raceproof.replay.oracle;
 
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
-import io.raceproof.protocol.redis.RedisText;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -136,7 +136,7 @@ final class LastQuantityRule implements HarmRule {
     }
 
     private StoredValue.Element replaceInElement(StoredValue.Element element) {
-      if (!RedisText.escapeBytes(element.name()).equals(cell.resource().field())) {
+      if (!DisplayText.escapeBytes(element.name()).equals(cell.resource().field())) {
         return element;
       }
       String member = cell.path().substring(cell.path().lastIndexOf('.') + 1);

@@ -2,9 +2,9 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.run.Repetition;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

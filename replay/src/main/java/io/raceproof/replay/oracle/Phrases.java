@@ -1,6 +1,6 @@
 package io.raceproof.replay.oracle;
 
-import io.raceproof.protocol.sql.SqlKeys;
+import io.raceproof.stores.sql.model.SqlKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,6 +1,7 @@
 package io.raceproof.replay.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
@@ -44,7 +45,7 @@ final class Responses {
     return decodeResponse(operation)
         .map(
             response -> {
-              String body = Text.decodeBytes(response.decodeBody());
+              String body = Text.decodeBytes(HttpBodies.decodeBody(response));
               return response.status()
                   + " "
                   + Text.parseDocument(body)

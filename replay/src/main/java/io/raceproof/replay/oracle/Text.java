@@ -3,6 +3,8 @@ package io.raceproof.replay.oracle;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raceproof.payload.HttpBodies;
+import io.raceproof.payload.serial.JavaSerialization;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -10,8 +12,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.protocol.redis.RedisRequest;
-import io.raceproof.protocol.serial.JavaSerialization;
+import io.raceproof.stores.redis.model.RedisRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -91,10 +92,10 @@ final class Text {
     }
     if (event.kind() == EventKind.CALL) {
       RecordedRequest request = RecordedRequest.decode(operation.request());
-      return request.uri() + " " + decodeBytes(request.decodeBody());
+      return request.uri() + " " + decodeBytes(HttpBodies.decodeBody(request));
     }
     return Responses.decodeResponse(operation)
-        .map(response -> response.status() + " " + decodeBytes(response.decodeBody()))
+        .map(response -> response.status() + " " + decodeBytes(HttpBodies.decodeBody(response)))
         .orElse("");
   }
 
@@ -152,7 +153,7 @@ final class Text {
 
   /** Returns the fields of the query and the body of {@code request}. */
   static List<Field> parseFields(RecordedRequest request) {
-    List<Field> fields = parseFields(decodeBytes(request.decodeBody()));
+    List<Field> fields = parseFields(decodeBytes(HttpBodies.decodeBody(request)));
     int queryIndex = request.uri().indexOf('?');
     if (queryIndex >= 0) {
       fields.addAll(parseFields(request.uri().substring(queryIndex + 1)));

@@ -3,7 +3,7 @@ package io.raceproof.replay.plan;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.replay.run.RunStep;
+import io.raceproof.protocol.run.RunStep;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -15,17 +16,17 @@ import io.raceproof.protocol.finding.ScheduleStep;
 import io.raceproof.protocol.finding.StubbedCall;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.run.Experiment;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
-import io.raceproof.replay.store.GeneratedKeys;
+import io.raceproof.stores.api.GeneratedKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -251,7 +252,9 @@ final class ProofBuilder {
                     key,
                     state.entries().stream()
                         .filter(entry -> GeneratedKeys.maskText(entry.key().key()).equals(key))
-                        .map(entry -> StepText.abbreviateText(entry.value().toDisplayText()))
+                        .map(
+                            entry ->
+                                StepText.abbreviateText(DisplayText.describeValue(entry.value())))
                         .reduce((first, second) -> first + " and " + second)
                         .orElse(null)))
         .toList();

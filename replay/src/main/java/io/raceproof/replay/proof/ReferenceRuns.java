@@ -1,13 +1,13 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.run.Probes;
 import io.raceproof.replay.run.Repetition;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
 import io.raceproof.replay.schedule.PathProbe;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;

@@ -1,9 +1,9 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Run;
 import io.raceproof.replay.oracle.Judgment;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.sandbox.SandboxException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -7,11 +8,11 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.oracle.Judgment;
-import io.raceproof.replay.run.RunStep;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
-import io.raceproof.replay.store.StoreDrivers;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ final class StepText {
                           + (event.kind() == EventKind.CALL ? operation.target() : "")
                           + request.uri()
                           + " "
-                          + request.decodeBody().toUtf8())
+                          + HttpBodies.decodeBody(request).toUtf8())
                       .strip();
                 }));
   }
@@ -59,7 +60,8 @@ final class StepText {
             .orElseGet(
                 () -> {
                   RecordedResponse response = RecordedResponse.decode(operation.response());
-                  return (response.status() + " " + response.decodeBody().toUtf8()).strip();
+                  return (response.status() + " " + HttpBodies.decodeBody(response).toUtf8())
+                      .strip();
                 }));
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.replay.run;
 
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.run;
 
+import io.raceproof.protocol.run.Run;
 import java.util.List;
 
 /**

@@ -1,5 +1,7 @@
 package io.raceproof.replay.run;
 
+import io.raceproof.protocol.run.Run;
+
 /**
  * Two runs of one schedule that consumed different clock readings and random values. What differs
  * between them is noise.

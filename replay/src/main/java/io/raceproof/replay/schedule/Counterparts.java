@@ -2,8 +2,8 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.run.RunStep;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

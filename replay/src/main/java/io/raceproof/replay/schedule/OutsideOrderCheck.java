@@ -2,7 +2,7 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
-import io.raceproof.replay.sandbox.Gate;
+import io.raceproof.sandbox.testbed.Gate;
 import java.util.Comparator;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
-import io.raceproof.replay.store.QueuedMessage;
+import io.raceproof.stores.api.QueuedMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;

@@ -2,9 +2,9 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.sandbox.Testbed;
-import io.raceproof.replay.store.Seed;
-import io.raceproof.replay.store.StoreSet;
+import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 
 /**

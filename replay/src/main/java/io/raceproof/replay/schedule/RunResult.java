@@ -4,9 +4,9 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.OutsideOrder;
-import io.raceproof.replay.run.StoreState;
 import java.util.List;
 
 /**

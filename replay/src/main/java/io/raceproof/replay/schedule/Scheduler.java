@@ -1,14 +1,14 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.run.Run;
-import io.raceproof.replay.run.RunStep;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.sandbox.SandboxException;
-import io.raceproof.replay.store.UnknownRead;
+import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

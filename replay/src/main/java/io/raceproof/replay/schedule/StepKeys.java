@@ -3,7 +3,7 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
-import io.raceproof.replay.store.StoreDrivers;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -11,7 +11,7 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.oracle.CallArguments;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.store.StoreDrivers;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.raceproof.replay.worker;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.protocol.config.ServiceEntry;
-import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.sandbox.isolation.Isolation;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;

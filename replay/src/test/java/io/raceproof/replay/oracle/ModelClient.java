@@ -21,7 +21,7 @@ import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.replay.run.RunStep;
+import io.raceproof.protocol.run.RunStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -2,8 +2,8 @@ package io.raceproof.replay.oracle;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.replay.run.StoreState;
-import io.raceproof.replay.run.StoredValue;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

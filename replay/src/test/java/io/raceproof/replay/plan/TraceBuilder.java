@@ -21,11 +21,11 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.protocol.redis.RedisCommand;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.stores.redis.model.RedisCommand;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
-import io.raceproof.replay.run.RunStep;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,7 +6,7 @@ import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.replay.isolation.Isolation;
+import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.server.document.Document;
 import io.raceproof.server.local.ClusterLayout;
 import io.raceproof.server.local.ClusterPlan;

@@ -2,7 +2,7 @@ package io.raceproof.server.config;
 
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.ServiceEntry;
-import io.raceproof.replay.sandbox.CatalogPaths;
+import io.raceproof.sandbox.testbed.CatalogPaths;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -23,7 +23,7 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.stores.redis.model.RedisCommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;

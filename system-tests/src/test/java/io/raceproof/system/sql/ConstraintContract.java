@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.sql.ConstraintReader;
-import io.raceproof.protocol.sql.SchemaConstraints;
-import io.raceproof.protocol.sql.SqlSession;
-import io.raceproof.replay.store.UnknownRead;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.ConstraintReader;
+import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;

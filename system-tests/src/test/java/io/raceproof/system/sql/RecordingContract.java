@@ -3,7 +3,7 @@ package io.raceproof.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.stores.sql.model.SqlResult;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.Savepoint;

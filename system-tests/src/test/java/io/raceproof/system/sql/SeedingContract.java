@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
-import io.raceproof.replay.store.GeneratedKeys;
-import io.raceproof.replay.store.Seed;
-import io.raceproof.replay.store.UnknownRead;
-import io.raceproof.replay.store.sql.SqlDriver;
+import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.server.SqlDriver;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

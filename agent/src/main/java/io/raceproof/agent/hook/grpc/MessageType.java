@@ -6,7 +6,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.agent.redact.ProtobufRedaction;
 import io.raceproof.agent.util.WeakIdentityMap;
-import io.raceproof.protocol.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.MessageSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -12,7 +12,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.ServerExchange;
-import io.raceproof.protocol.http.GrpcMapping;
+import io.raceproof.payload.protobuf.GrpcMapping;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 

@@ -3,8 +3,8 @@ package io.raceproof.agent.hook.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.protocol.sql.SqlRequest;
-import io.raceproof.protocol.sql.SqlTemplate;
+import io.raceproof.stores.sql.model.SqlRequest;
+import io.raceproof.stores.sql.model.SqlTemplate;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.Objects;

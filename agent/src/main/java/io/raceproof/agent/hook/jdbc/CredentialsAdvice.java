@@ -9,7 +9,7 @@ import static io.raceproof.agent.hook.jdbc.DriverAdvice.POSTGRESQL;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice;
-import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.Driver;

@@ -2,8 +2,8 @@ package io.raceproof.agent.hook.jdbc;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.raceproof.protocol.sql.SqlDialect;
-import io.raceproof.protocol.sql.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlDialect;
+import io.raceproof.stores.sql.model.SqlIdentity;
 import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;

@@ -2,10 +2,10 @@ package io.raceproof.agent.hook.jdbc;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.raceproof.protocol.sql.Execution;
-import io.raceproof.protocol.sql.JdbcValues;
-import io.raceproof.protocol.sql.SqlResult;
-import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.JdbcValues;
+import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlValue;
 import java.sql.BatchUpdateException;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;

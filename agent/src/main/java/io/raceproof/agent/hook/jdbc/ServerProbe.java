@@ -3,7 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.agent.util.LocalNetwork;
-import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.sql.Connection;

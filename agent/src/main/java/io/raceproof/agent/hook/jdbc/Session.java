@@ -1,14 +1,14 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.protocol.sql.SchemaConstraints;
-import io.raceproof.protocol.sql.SqlDialect;
-import io.raceproof.protocol.sql.SqlIdentity;
-import io.raceproof.protocol.sql.SqlRequest.Kind;
-import io.raceproof.protocol.sql.SqlSession;
-import io.raceproof.protocol.sql.SqlStatement;
-import io.raceproof.protocol.sql.SqlTemplate;
-import io.raceproof.protocol.sql.StatementModel;
-import io.raceproof.protocol.sql.TableScan;
+import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.SqlDialect;
+import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRequest.Kind;
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlTemplate;
+import io.raceproof.stores.sql.model.StatementModel;
+import io.raceproof.stores.sql.model.TableScan;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.SQLException;

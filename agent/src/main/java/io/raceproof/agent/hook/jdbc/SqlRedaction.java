@@ -1,11 +1,11 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.redact.Redactor;
-import io.raceproof.protocol.sql.Execution;
-import io.raceproof.protocol.sql.SqlResult;
-import io.raceproof.protocol.sql.SqlStatement;
-import io.raceproof.protocol.sql.SqlValue;
-import io.raceproof.protocol.sql.StatementModel;
+import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.stores.sql.model.StatementModel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,10 +1,10 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.protocol.sql.JdbcValues;
-import io.raceproof.protocol.sql.SqlStatement;
-import io.raceproof.protocol.sql.SqlTemplate;
-import io.raceproof.protocol.sql.SqlValue;
+import io.raceproof.stores.sql.model.JdbcValues;
+import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlTemplate;
+import io.raceproof.stores.sql.model.SqlValue;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.protocol.sql.Execution;
-import io.raceproof.protocol.sql.SqlResult;
+import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.SqlResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.stores.redis.model.RedisCommand;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.jedis;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -10,9 +10,9 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.kafka.ConsumerIdentity;
-import io.raceproof.protocol.kafka.KafkaOperation;
-import io.raceproof.protocol.kafka.KafkaRecord;
+import io.raceproof.stores.kafka.model.ConsumerIdentity;
+import io.raceproof.stores.kafka.model.KafkaOperation;
+import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.kafka;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.kafka.KafkaRecord;
+import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.raceproof.agent.hook.kafka;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.util.Reflection;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.kafka.KafkaRecord;
+import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

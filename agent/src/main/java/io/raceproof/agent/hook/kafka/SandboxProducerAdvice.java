@@ -8,7 +8,7 @@ import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.HostException;
-import io.raceproof.protocol.kafka.KafkaRecord;
+import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -9,8 +9,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.redis.RedisCommand;
-import io.raceproof.protocol.redis.Resp;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.Resp;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

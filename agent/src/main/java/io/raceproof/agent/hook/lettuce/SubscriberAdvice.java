@@ -8,7 +8,7 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
-import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

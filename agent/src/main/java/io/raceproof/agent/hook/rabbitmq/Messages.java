@@ -6,7 +6,7 @@ import com.rabbitmq.client.impl.AMQImpl;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.rabbitmq.RabbitMessage;
+import io.raceproof.stores.rabbitmq.model.RabbitMessage;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.rabbitmq.RabbitOperation;
+import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.io.IOException;
 import java.util.List;
 

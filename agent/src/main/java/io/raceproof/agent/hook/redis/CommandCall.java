@@ -7,6 +7,7 @@ import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Access;
@@ -14,15 +15,14 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
-import io.raceproof.protocol.redis.CommandTable;
-import io.raceproof.protocol.redis.KeyEffect;
-import io.raceproof.protocol.redis.PreImageProbe;
-import io.raceproof.protocol.redis.RedisClassifier;
-import io.raceproof.protocol.redis.RedisCommand;
-import io.raceproof.protocol.redis.RedisRequest;
-import io.raceproof.protocol.redis.RedisText;
-import io.raceproof.protocol.redis.RedisValue;
-import io.raceproof.protocol.redis.Resp;
+import io.raceproof.stores.redis.model.CommandTable;
+import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.PreImageProbe;
+import io.raceproof.stores.redis.model.RedisClassifier;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.stores.redis.model.Resp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -187,9 +187,9 @@ final class CommandCall implements RedisCall, ContentSource {
   private void updateLocks() {
     for (KeyEffect effect : findEffects(request, reply)) {
       if (RedisClassifier.isLockAcquisition(effect)) {
-        step.getTask().acquireLock(RedisText.escapeBytes(effect.key()));
+        step.getTask().acquireLock(DisplayText.escapeBytes(effect.key()));
       } else if (RedisClassifier.isLockRelease(effect)) {
-        step.getTask().releaseLock(RedisText.escapeBytes(effect.key()));
+        step.getTask().releaseLock(DisplayText.escapeBytes(effect.key()));
       }
     }
   }

@@ -2,13 +2,13 @@ package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.KeyPattern;
-import io.raceproof.protocol.redis.KeyType;
-import io.raceproof.protocol.redis.RedisDelivery;
-import io.raceproof.protocol.redis.RedisPoll;
-import io.raceproof.protocol.redis.RedisText;
-import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.stores.redis.model.KeyType;
+import io.raceproof.stores.redis.model.RedisDelivery;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +94,7 @@ final class PollCall implements RedisCall {
   static void startDelivery(RedisEndpoint endpoint, RedisDelivery delivery) {
     List<RedisPoll.Message> messages = delivery.getMessages();
     if (!messages.isEmpty()) {
-      String queue = KeyPattern.inferPattern(RedisText.escapeBytes(messages.get(0).key()));
+      String queue = KeyPattern.inferPattern(DisplayText.escapeBytes(messages.get(0).key()));
       Tracer.startDelivery(
           "CONSUME " + queue,
           endpoint.createOperation(delivery.toBytes(), Completion.REPLIED),

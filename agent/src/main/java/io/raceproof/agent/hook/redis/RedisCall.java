@@ -1,8 +1,8 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.protocol.redis.RedisCommand;
-import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

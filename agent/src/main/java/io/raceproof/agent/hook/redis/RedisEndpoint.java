@@ -5,9 +5,9 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.redis.RedisIdentity;
-import io.raceproof.protocol.redis.RedisSeedHints;
-import io.raceproof.protocol.redis.RedisValue;
+import io.raceproof.stores.redis.model.RedisIdentity;
+import io.raceproof.stores.redis.model.RedisSeedHints;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.redis.RedisCommand;
-import io.raceproof.protocol.redis.RedisRequest;
-import io.raceproof.protocol.redis.RedisScripts;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

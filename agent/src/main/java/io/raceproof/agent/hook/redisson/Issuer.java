@@ -6,7 +6,7 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.protocol.event.Site;
-import io.raceproof.protocol.redis.RedisCommand;
+import io.raceproof.stores.redis.model.RedisCommand;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,6 +7,7 @@ import com.example.grpc.GrpcApplication;
 import com.example.grpc.GrpcApplication.Stub;
 import io.raceproof.agent.testing.HttpApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
+import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -79,7 +80,8 @@ class GrpcIT {
     assertThat(call.operation().target()).isEqualTo("127.0.0.1" + callee.operation().target());
     assertThat(exchange.followsEvent(callee)).isTrue();
     RecordedRequest request = RecordedRequest.decode(callee.operation().request());
-    assertThat(request.decodeBody().toUtf8()).startsWith("{\"name\":\"ann\",\"password\":");
+    assertThat(HttpBodies.decodeBody(request).toUtf8())
+        .startsWith("{\"name\":\"ann\",\"password\":");
     assertThat(decodeResponse(callee).body()).isEqualTo(request.body());
     if (mode == InstrumentedJvm.Mode.RECORD) {
       assertThat(decodeResponse(call).body()).isEqualTo(HttpBody.AT_CALLEE);

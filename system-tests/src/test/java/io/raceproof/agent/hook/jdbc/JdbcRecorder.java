@@ -12,7 +12,7 @@ import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
-import io.raceproof.protocol.sql.SqlSession;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

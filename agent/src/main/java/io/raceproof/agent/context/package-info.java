@@ -1,0 +1,2 @@
+/** The task that a thread runs, and its causal position. */
+package io.raceproof.agent.context;

@@ -1,0 +1,2 @@
+/** Hooks for Apache HttpClient 5. */
+package io.raceproof.agent.hook.apachehttp5;

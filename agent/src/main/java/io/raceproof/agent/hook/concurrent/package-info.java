@@ -1,0 +1,2 @@
+/** Hooks for threads, executors and futures. */
+package io.raceproof.agent.hook.concurrent;

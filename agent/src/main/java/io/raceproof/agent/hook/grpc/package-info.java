@@ -1,0 +1,2 @@
+/** Hooks for gRPC. */
+package io.raceproof.agent.hook.grpc;

@@ -1,0 +1,2 @@
+/** Hooks for Guava's futures. */
+package io.raceproof.agent.hook.guava;

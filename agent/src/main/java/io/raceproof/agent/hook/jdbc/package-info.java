@@ -1,0 +1,2 @@
+/** Hooks for JDBC. */
+package io.raceproof.agent.hook.jdbc;

@@ -1,0 +1,2 @@
+/** Hooks for the JDK's HTTP client. */
+package io.raceproof.agent.hook.jdkclient;

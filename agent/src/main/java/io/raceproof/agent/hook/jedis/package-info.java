@@ -1,0 +1,2 @@
+/** Hooks for Jedis. */
+package io.raceproof.agent.hook.jedis;

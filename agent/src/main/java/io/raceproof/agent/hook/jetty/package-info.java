@@ -1,0 +1,2 @@
+/** Hooks for Jetty 12. */
+package io.raceproof.agent.hook.jetty;

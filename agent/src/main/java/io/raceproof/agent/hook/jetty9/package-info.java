@@ -1,0 +1,2 @@
+/** Hooks for Jetty 9 to 11. */
+package io.raceproof.agent.hook.jetty9;

@@ -1,0 +1,2 @@
+/** Hooks for Kafka clients. */
+package io.raceproof.agent.hook.kafka;

@@ -1,0 +1,2 @@
+/** Hooks for Lettuce. */
+package io.raceproof.agent.hook.lettuce;

@@ -1,0 +1,2 @@
+/** Hooks for OkHttp. */
+package io.raceproof.agent.hook.okhttp;

@@ -1,0 +1,2 @@
+/** Hooks for Okio. */
+package io.raceproof.agent.hook.okio;

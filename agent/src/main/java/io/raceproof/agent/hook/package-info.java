@@ -1,0 +1,2 @@
+/** The list of library hooks. */
+package io.raceproof.agent.hook;

@@ -1,0 +1,2 @@
+/** Hooks for password encoders. */
+package io.raceproof.agent.hook.password;

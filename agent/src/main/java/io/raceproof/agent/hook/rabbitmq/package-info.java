@@ -1,0 +1,2 @@
+/** Hooks for the RabbitMQ client. */
+package io.raceproof.agent.hook.rabbitmq;

@@ -1,0 +1,2 @@
+/** Hooks for Reactor. */
+package io.raceproof.agent.hook.reactor;

@@ -1,0 +1,2 @@
+/** Hooks for the Reactor Netty client. */
+package io.raceproof.agent.hook.reactornetty;

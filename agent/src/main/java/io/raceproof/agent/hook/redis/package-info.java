@@ -1,0 +1,2 @@
+/** Hooks for Redis commands, shared by all Redis clients. */
+package io.raceproof.agent.hook.redis;

@@ -1,0 +1,2 @@
+/** Hooks for Redisson. */
+package io.raceproof.agent.hook.redisson;

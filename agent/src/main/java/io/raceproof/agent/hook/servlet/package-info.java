@@ -1,0 +1,2 @@
+/** Hooks for servlets. */
+package io.raceproof.agent.hook.servlet;

@@ -1,0 +1,2 @@
+/** Hooks for Tomcat. */
+package io.raceproof.agent.hook.tomcat;

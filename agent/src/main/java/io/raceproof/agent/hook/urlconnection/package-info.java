@@ -1,0 +1,2 @@
+/** Hooks for HttpURLConnection. */
+package io.raceproof.agent.hook.urlconnection;

@@ -1,0 +1,2 @@
+/** The agent's entry point and settings. */
+package io.raceproof.agent;

@@ -1,0 +1,2 @@
+/** Passes events to the emitter in production. */
+package io.raceproof.agent.record;

@@ -1,0 +1,2 @@
+/** Gates, virtual time and network redirection inside a sandbox. */
+package io.raceproof.agent.replay;

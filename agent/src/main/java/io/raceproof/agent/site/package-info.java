@@ -1,0 +1,2 @@
+/** Captures the code site of an operation. */
+package io.raceproof.agent.site;

@@ -1,0 +1,2 @@
+/** JDK-only utilities of the agent. */
+package io.raceproof.agent.util;

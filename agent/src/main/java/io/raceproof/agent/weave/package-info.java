@@ -1,0 +1,2 @@
+/** Applies advice to library classes. */
+package io.raceproof.agent.weave;

@@ -1,0 +1,2 @@
+/** Reduces a shard's accesses to witnesses. */
+package io.raceproof.analysis.shard;

@@ -1,0 +1,2 @@
+/** Exact order and whole bodies within one trace. */
+package io.raceproof.analysis.trace;

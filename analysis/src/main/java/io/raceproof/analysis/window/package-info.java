@@ -1,0 +1,2 @@
+/** Decides which windows are complete. */
+package io.raceproof.analysis.window;

@@ -1,0 +1,2 @@
+/** Services that the benchmarks measure. */
+package com.example.bench;

@@ -1,0 +1,2 @@
+/** Measures the agent's cost. */
+package io.raceproof.benchmarks.agent;

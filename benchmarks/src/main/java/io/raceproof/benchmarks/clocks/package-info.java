@@ -1,0 +1,2 @@
+/** Compares causal clock designs. */
+package io.raceproof.benchmarks.clocks;

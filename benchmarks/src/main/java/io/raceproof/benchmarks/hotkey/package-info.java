@@ -1,0 +1,2 @@
+/** Measures one shard's cost. */
+package io.raceproof.benchmarks.hotkey;

@@ -1,0 +1,2 @@
+/** The benchmark commands. */
+package io.raceproof.benchmarks;

@@ -1,0 +1,2 @@
+/** Measures the cost of replays. */
+package io.raceproof.benchmarks.sandbox;

@@ -1,0 +1,2 @@
+/** Generates batches for load tests. */
+package io.raceproof.benchmarks.traffic;

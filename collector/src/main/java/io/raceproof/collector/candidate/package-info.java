@@ -1,0 +1,2 @@
+/** Assembles witnesses and their traces into candidates. */
+package io.raceproof.collector.candidate;

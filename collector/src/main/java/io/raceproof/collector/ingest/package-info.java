@@ -1,0 +1,2 @@
+/** Receives and acknowledges emitters' batches. */
+package io.raceproof.collector.ingest;

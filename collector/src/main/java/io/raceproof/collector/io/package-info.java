@@ -1,0 +1,2 @@
+/** Network and disk implementations of the collector's platform. */
+package io.raceproof.collector.io;

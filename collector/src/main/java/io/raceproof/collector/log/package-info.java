@@ -1,0 +1,2 @@
+/** The segmented batch log. */
+package io.raceproof.collector.log;

@@ -1,0 +1,2 @@
+/** Finds traces and operations in the logs. */
+package io.raceproof.collector.lookup;

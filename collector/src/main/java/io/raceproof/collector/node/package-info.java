@@ -1,0 +1,2 @@
+/** Runs a collector inside a node. */
+package io.raceproof.collector.node;

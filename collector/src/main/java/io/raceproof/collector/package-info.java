@@ -1,0 +1,2 @@
+/** The collector's state machine and settings. */
+package io.raceproof.collector;

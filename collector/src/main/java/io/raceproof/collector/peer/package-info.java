@@ -1,0 +1,2 @@
+/** Messages and connections between collectors. */
+package io.raceproof.collector.peer;

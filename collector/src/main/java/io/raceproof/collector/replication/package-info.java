@@ -1,0 +1,2 @@
+/** Keeps two durable copies of each batch. */
+package io.raceproof.collector.replication;

@@ -1,0 +1,2 @@
+/** Routes access records to their shards. */
+package io.raceproof.collector.shuffle;

@@ -1,0 +1,2 @@
+/** Exchanges seals and tracks completeness across collectors. */
+package io.raceproof.collector.window;

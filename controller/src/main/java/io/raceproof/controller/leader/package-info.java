@@ -1,0 +1,2 @@
+/** The services that the Raft leader provides. */
+package io.raceproof.controller.leader;

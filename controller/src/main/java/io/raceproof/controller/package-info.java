@@ -1,0 +1,2 @@
+/** The controller role. */
+package io.raceproof.controller;

@@ -1,0 +1,2 @@
+/** The replicated state and its commands. */
+package io.raceproof.controller.state;

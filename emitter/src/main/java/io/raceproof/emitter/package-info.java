@@ -1,0 +1,2 @@
+/** Buffers, batches and sends a process's events. */
+package io.raceproof.emitter;

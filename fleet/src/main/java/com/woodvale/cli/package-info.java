@@ -1,0 +1,2 @@
+/** The fleet's commands. */
+package com.woodvale.cli;

@@ -1,0 +1,2 @@
+/** The third party that the fleet calls. */
+package com.woodvale.gateway;

@@ -1,0 +1,2 @@
+/** Starts the fleet's processes and a cluster. */
+package com.woodvale.harness;

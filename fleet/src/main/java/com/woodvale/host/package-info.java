@@ -1,0 +1,2 @@
+/** A process that hosts services. */
+package com.woodvale.host;

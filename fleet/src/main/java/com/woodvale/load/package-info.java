@@ -1,0 +1,2 @@
+/** The load generator. */
+package com.woodvale.load;

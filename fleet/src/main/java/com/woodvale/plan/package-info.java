@@ -1,0 +1,2 @@
+/** Generates a fleet from a seed. */
+package com.woodvale.plan;

@@ -1,0 +1,2 @@
+/** The framework that the shop's services use. */
+package com.woodvale.platform;

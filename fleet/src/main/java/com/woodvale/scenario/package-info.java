@@ -1,0 +1,2 @@
+/** Client behaviours and their audits. */
+package com.woodvale.scenario;

@@ -1,0 +1,2 @@
+/** Compares findings with the audit. */
+package com.woodvale.score;

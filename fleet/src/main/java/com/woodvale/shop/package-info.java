@@ -1,0 +1,2 @@
+/** Racy and correct services on Redis. */
+package com.woodvale.shop;

@@ -1,0 +1,2 @@
+/** SQL access for the fleet's services. */
+package com.woodvale.sql;

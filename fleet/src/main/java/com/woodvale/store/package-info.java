@@ -1,0 +1,2 @@
+/** Redis clients behind one interface. */
+package com.woodvale.store;

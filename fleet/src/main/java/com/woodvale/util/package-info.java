@@ -1,0 +1,2 @@
+/** Utilities of the fleet. */
+package com.woodvale.util;

@@ -1,0 +1,2 @@
+/** Decodes and renders bodies and stored values. */
+package io.raceproof.payload;

@@ -1,0 +1,2 @@
+/** Protocol Buffers and gRPC framing. */
+package io.raceproof.payload.protobuf;

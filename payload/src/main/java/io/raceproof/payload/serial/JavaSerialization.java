@@ -1,0 +1,97 @@
+package io.raceproof.payload.serial;
+
+import io.raceproof.payload.serial.SerializedObject.StringValue;
+import io.raceproof.protocol.codec.Bytes;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Reads Java-serialized values without their classes. Spring's Redis cache, {@code RedisTemplate}
+ * and Spring Session store this format by default.
+ */
+public final class JavaSerialization {
+  private static final byte[] HEADER = {(byte) 0xac, (byte) 0xed, 0, 5};
+  private static final long MAX_EXPANSION_FACTOR = 16;
+
+  /** The bytes {@code [start, end)} of a stream. */
+  public record Range(int start, int end) {}
+
+  private JavaSerialization() {}
+
+  public static boolean hasHeader(byte[] value) {
+    return value.length > HEADER.length
+        && Arrays.equals(value, 0, HEADER.length, HEADER, 0, HEADER.length);
+  }
+
+  /** Whether {@code text}, which has one character for each byte, may embed a stream. */
+  public static boolean containsHeader(String text) {
+    return text.contains(new String(HEADER, StandardCharsets.ISO_8859_1));
+  }
+
+  /** Returns the string that {@code value} serializes, if it is exactly one string. */
+  public static Optional<String> decodeString(byte[] value) {
+    try {
+      return hasHeader(value)
+              && new ObjectStreamParser(value).readRoot() instanceof StringValue string
+          ? Optional.of(string.text())
+          : Optional.empty();
+    } catch (IOException malformed) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns a serialized object as JSON, and any other or malformed {@code value} unchanged. It
+   * needs Jackson, so the agent must not call it.
+   */
+  public static Bytes convertToJson(Bytes value) {
+    if (!hasHeader(value.unwrap())) {
+      return value;
+    }
+    try {
+      Object root = new ObjectStreamParser(value.unwrap()).readRoot();
+      return Bytes.ofUtf8(
+          new ObjectRenderer(MAX_EXPANSION_FACTOR * value.length()).renderDocument(root));
+    } catch (IOException
+        | DateTimeException
+        | NumberFormatException
+        | ArithmeticException malformed) {
+      return value;
+    }
+  }
+
+  /** Finds the string values of the fields and map keys that {@code nameFilter} accepts. */
+  public static Set<Range> findStrings(byte[] stream, Predicate<String> nameFilter) {
+    ObjectStreamParser parser = new ObjectStreamParser(stream);
+    try {
+      parser.readRoot();
+    } catch (IOException malformed) {
+      // The objects before the error are still searched.
+    }
+    Set<Range> ranges = new HashSet<>();
+    for (SerializedObject object : parser.listObjects()) {
+      object.fields.forEach(
+          (name, value) -> {
+            if (value instanceof StringValue string && nameFilter.test(name)) {
+              ranges.add(new Range(string.start(), string.end()));
+            }
+          });
+      for (int index = object.annotations.size() - 1;
+          index > 0 && object.className.endsWith("Map");
+          index -= 2) {
+        if (object.annotations.get(index - 1) instanceof StringValue key
+            && object.annotations.get(index) instanceof StringValue string
+            && nameFilter.test(key.text())) {
+          ranges.add(new Range(string.start(), string.end()));
+        }
+      }
+    }
+    return ranges;
+  }
+}

@@ -1,0 +1,2 @@
+/** Parses Java serialization without loading classes. */
+package io.raceproof.payload.serial;

@@ -1,0 +1,2 @@
+/** The batch format. */
+package io.raceproof.protocol.batch;

@@ -1,0 +1,2 @@
+/** Causal labels and the hybrid logical clock. */
+package io.raceproof.protocol.clock;

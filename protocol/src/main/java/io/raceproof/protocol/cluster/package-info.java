@@ -1,0 +1,2 @@
+/** Messages between roles. */
+package io.raceproof.protocol.cluster;

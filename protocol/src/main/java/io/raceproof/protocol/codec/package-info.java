@@ -1,0 +1,2 @@
+/** Binary encoding primitives. */
+package io.raceproof.protocol.codec;

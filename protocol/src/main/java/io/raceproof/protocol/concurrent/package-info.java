@@ -1,0 +1,2 @@
+/** Background threads and periodic tasks. */
+package io.raceproof.protocol.concurrent;

@@ -1,0 +1,2 @@
+/** The catalog and the operator's declarations. */
+package io.raceproof.protocol.config;

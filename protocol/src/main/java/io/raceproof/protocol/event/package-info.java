@@ -1,0 +1,2 @@
+/** The event model. */
+package io.raceproof.protocol.event;

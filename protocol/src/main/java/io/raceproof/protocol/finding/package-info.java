@@ -1,0 +1,2 @@
+/** Verdicts, proofs, findings and bundles. */
+package io.raceproof.protocol.finding;

@@ -1,0 +1,2 @@
+/** Messages between a sandbox and its agents. */
+package io.raceproof.protocol.gate;

@@ -1,0 +1,2 @@
+/** The recorded form of HTTP messages. */
+package io.raceproof.protocol.http;

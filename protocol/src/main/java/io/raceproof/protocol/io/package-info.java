@@ -1,0 +1,2 @@
+/** Directory, port and process utilities. */
+package io.raceproof.protocol.io;

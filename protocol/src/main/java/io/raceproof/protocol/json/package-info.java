@@ -1,0 +1,2 @@
+/** The JSON mapping of messages and stored formats. */
+package io.raceproof.protocol.json;

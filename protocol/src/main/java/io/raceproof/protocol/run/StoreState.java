@@ -1,0 +1,27 @@
+package io.raceproof.protocol.run;
+
+import io.raceproof.protocol.event.Resource;
+import java.util.List;
+import java.util.Optional;
+
+/** The content of all of a sandbox's stores. A key with no entry is absent. */
+public record StoreState(List<Entry> entries) {
+  /** Returns the value of the key that {@code resource} belongs to. */
+  public Optional<StoredValue> findValue(Resource resource) {
+    return entries.stream()
+        .filter(entry -> entry.key.overlaps(resource))
+        .map(Entry::value)
+        .findFirst();
+  }
+
+  /** One key, with an empty field, its value, and its time to live or else 0. */
+  public record Entry(Resource key, StoredValue value, long ttlMillis) {
+    public boolean expiring() {
+      return ttlMillis > 0;
+    }
+
+    public Entry(Resource key, StoredValue value) {
+      this(key, value, 0);
+    }
+  }
+}

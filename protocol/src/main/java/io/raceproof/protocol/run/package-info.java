@@ -1,0 +1,2 @@
+/** Recorded sandbox runs and store states. */
+package io.raceproof.protocol.run;

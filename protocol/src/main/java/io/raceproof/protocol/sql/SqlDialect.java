@@ -1,8 +1,0 @@
-package io.raceproof.protocol.sql;
-
-/** A family of servers that share a wire protocol and a syntax. */
-public enum SqlDialect {
-  POSTGRESQL,
-  /** MySQL and MariaDB. */
-  MYSQL
-}

@@ -1,0 +1,2 @@
+/** The cluster's status. */
+package io.raceproof.protocol.status;

@@ -1,0 +1,2 @@
+/** Frames between emitters and collectors. */
+package io.raceproof.protocol.wire;

@@ -1,0 +1,2 @@
+/** Signatures, witnesses and candidates. */
+package io.raceproof.protocol.witness;

@@ -1,0 +1,2 @@
+/** Harm rules. */
+package io.raceproof.replay.oracle;

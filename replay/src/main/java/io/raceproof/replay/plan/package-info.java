@@ -1,0 +1,2 @@
+/** Derives actors, live services and order constraints from a candidate. */
+package io.raceproof.replay.plan;

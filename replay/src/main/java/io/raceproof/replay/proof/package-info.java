@@ -1,0 +1,2 @@
+/** Turns runs into verdicts and proofs. */
+package io.raceproof.replay.proof;

@@ -1,0 +1,2 @@
+/** The input of the harm rules. */
+package io.raceproof.replay.run;

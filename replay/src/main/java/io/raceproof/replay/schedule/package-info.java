@@ -1,0 +1,2 @@
+/** Executes and searches schedules. */
+package io.raceproof.replay.schedule;

@@ -1,7 +1,0 @@
-package io.raceproof.replay.store;
-
-/**
- * Tells the sandbox to resolve the address's names to its host, and to redirect connections to its
- * host and port to {@code privatePort} on loopback.
- */
-public record StoreRoute(StoreAddress address, int privatePort) {}

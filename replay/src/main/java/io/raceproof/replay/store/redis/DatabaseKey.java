@@ -1,6 +1,0 @@
-package io.raceproof.replay.store.redis;
-
-import io.raceproof.protocol.codec.Bytes;
-
-/** A key in one of a server's logical databases. */
-record DatabaseKey(int database, Bytes name) {}

@@ -1,0 +1,2 @@
+/** Answers calls from the recording. */
+package io.raceproof.replay.stub;

@@ -1,0 +1,2 @@
+/** Leases replay jobs and supervises sandbox hosts. */
+package io.raceproof.replay.worker;

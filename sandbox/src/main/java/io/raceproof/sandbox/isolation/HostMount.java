@@ -1,0 +1,85 @@
+package io.raceproof.sandbox.isolation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** One host path that is visible in a sandbox, at the same path. */
+record HostMount(Kind kind, Path path) {
+  private static final List<String> SYSTEM_DIRECTORIES =
+      List.of("bin", "etc", "lib", "lib64", "nix", "opt", "sbin", "srv", "tmp", "usr", "var");
+  private static final Set<String> PRIVATE_DIRECTORIES = Set.of("dev", "proc", "run", "sys");
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  enum Kind {
+    /**
+     * An overlay with an upper layer in memory. Writes never reach the host, and a Unix socket in
+     * the lower layer refuses connections.
+     */
+    DIRECTORY,
+    /** A read-only bind mount. */
+    FILE,
+    SYMLINK
+  }
+
+  /** Covers the system directories and the top-level directory of each of {@code visiblePaths}. */
+  static List<HostMount> planMounts(Collection<Path> visiblePaths) throws IOException {
+    Set<String> topLevelNames = new TreeSet<>(SYSTEM_DIRECTORIES);
+    for (Path path : visiblePaths) {
+      for (Path form :
+          List.of(path.normalize(), Files.exists(path) ? path.toRealPath() : path.normalize())) {
+        if (form.isAbsolute() && form.getNameCount() > 0) {
+          topLevelNames.add(form.getName(0).toString());
+        }
+      }
+    }
+    topLevelNames.removeAll(PRIVATE_DIRECTORIES);
+    List<Path> mountPoints = readMountPoints();
+    List<HostMount> mounts = new ArrayList<>();
+    for (String name : topLevelNames) {
+      addMounts(Path.of("/", name), mountPoints, mounts);
+    }
+    return mounts;
+  }
+
+  /** An overlay cannot span mount points, so a directory that contains one is split by entry. */
+  private static void addMounts(Path path, List<Path> mountPoints, List<HostMount> mounts)
+      throws IOException {
+    if (Files.isSymbolicLink(path)) {
+      mounts.add(new HostMount(Kind.SYMLINK, path));
+    } else if (Files.isRegularFile(path)) {
+      mounts.add(new HostMount(Kind.FILE, path));
+    } else if (Files.isDirectory(path) && Files.isReadable(path) && Files.isExecutable(path)) {
+      if (mountPoints.stream().noneMatch(point -> point.startsWith(path) && !point.equals(path))) {
+        mounts.add(new HostMount(Kind.DIRECTORY, path));
+        return;
+      }
+      try (Stream<Path> entries = Files.list(path)) {
+        for (Path entry : entries.sorted().toList()) {
+          addMounts(entry, mountPoints, mounts);
+        }
+      }
+    }
+  }
+
+  private static List<Path> readMountPoints() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/mounts")).stream()
+        .map(line -> OCTAL_ESCAPE.matcher(line.split(" ", -1)[1]))
+        .map(
+            matcher ->
+                matcher.replaceAll(
+                    escape ->
+                        Matcher.quoteReplacement(
+                            Character.toString(Integer.parseInt(escape.group(1), 8)))))
+        .map(Path::of)
+        .toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** Kernel namespaces and resource limits. */
+package io.raceproof.sandbox.isolation;

@@ -1,0 +1,2 @@
+/** Detects when no thread of a service can run. */
+package io.raceproof.sandbox.quiescence;

@@ -1,0 +1,124 @@
+package io.raceproof.sandbox.router;
+
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.stores.api.StoreAddress;
+import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.stores.api.StoreRoute;
+import io.raceproof.stores.api.StoreSet;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network as sandboxed services see it. Every name resolves and every address accepts
+ * connections: a store's address leads to its private server, and any other address to a listener
+ * that detects the client's protocol. Thread-safe.
+ */
+public final class Router {
+  private final StoreSet stores;
+  private final CallHandler callHandler;
+  private final Executor threads;
+  private final TlsTerminator tlsTerminator;
+  private final NameTable names = new NameTable();
+  private final Map<InetSocketAddress, Integer> loopbackPorts = new HashMap<>();
+
+  public Router(StoreSet stores, CallHandler callHandler, Executor threads, Path scratchDirectory) {
+    this.stores = stores;
+    this.callHandler = callHandler;
+    this.threads = threads;
+    tlsTerminator = new TlsTerminator(scratchDirectory);
+  }
+
+  public synchronized void addRoute(StoreRoute route) {
+    StoreAddress address = route.address();
+    address.hostNames().forEach(name -> names.addName(name, address.host()));
+    loopbackPorts.put(
+        InetSocketAddress.createUnresolved(address.host(), address.port()), route.privatePort());
+  }
+
+  /** Routes the address of {@code pending} to a private server that is ready for it. */
+  public void prepareStore(Operation pending) throws IOException {
+    addRoute(stores.prepareStore(pending));
+  }
+
+  /** Passes {@code pending} to a private store that has no network server. */
+  public @Nullable Operation executeOperation(Operation pending) throws IOException {
+    return stores.getStore(pending).executeOperation(pending);
+  }
+
+  public InetAddress resolveName(String hostName) throws UnknownHostException {
+    return InetAddress.getAllByName(names.resolveName(hostName))[0];
+  }
+
+  /**
+   * Returns the loopback port that stands in for {@code port} at the IP address {@code address}.
+   */
+  public synchronized int routeConnection(String address, int port) throws IOException {
+    InetSocketAddress key = InetSocketAddress.createUnresolved(address, port);
+    Integer loopbackPort = loopbackPorts.get(key);
+    if (loopbackPort == null) {
+      loopbackPort =
+          LoopbackServer.startServer(
+              threads,
+              socket ->
+                  serveConnection(
+                      socket, new Destination(address, port, names.listNames(address))));
+      loopbackPorts.put(key, loopbackPort);
+    }
+    return loopbackPort;
+  }
+
+  private void serveConnection(Socket socket, Destination destination) throws IOException {
+    byte[] prefix = ProtocolDetector.readPrefix(socket, destination.port());
+    if (ProtocolDetector.isTlsHandshake(prefix)) {
+      try (Socket plaintext = tlsTerminator.acceptHandshake(socket, prefix, destination)) {
+        serveConnection(plaintext, destination);
+      }
+      return;
+    }
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(prefix), socket.getInputStream());
+    Protocol protocol = ProtocolDetector.detectProtocol(prefix);
+    if (protocol == Protocol.HTTP) {
+      HttpTransport.serveRequests(input, socket.getOutputStream(), destination, callHandler);
+    } else if (protocol == Protocol.GRPC) {
+      GrpcTransport.serveRequests(
+          input, socket.getOutputStream(), destination, callHandler, threads);
+    } else if (protocol == Protocol.RABBITMQ) {
+      new AmqpTransport().serveConnection(input, socket.getOutputStream());
+    } else if (StoreDrivers.findDriver(protocol).isPresent()) {
+      StoreRoute route =
+          stores.startStore(
+              new StoreAddress(
+                  protocol, destination.address(), destination.port(), destination.hostNames()));
+      relayConnection(input, socket, route.privatePort());
+    }
+  }
+
+  private void relayConnection(InputStream clientInput, Socket client, int serverPort)
+      throws IOException {
+    try (Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+      server.setTcpNoDelay(true);
+      threads.execute(
+          () -> {
+            try (client) {
+              server.getInputStream().transferTo(client.getOutputStream());
+            } catch (IOException connectionEnded) {
+              // Closing the client ends the other direction too.
+            }
+          });
+      clientInput.transferTo(server.getOutputStream());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Terminates the services' outgoing connections. */
+package io.raceproof.sandbox.router;

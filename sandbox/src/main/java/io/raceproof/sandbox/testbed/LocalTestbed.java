@@ -1,0 +1,334 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.sandbox.router.LoopbackServer;
+import io.raceproof.sandbox.router.Router;
+import io.raceproof.sandbox.testbed.ServiceProcess.State;
+import io.raceproof.stores.api.StoreSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/**
+ * The {@link Testbed} of a sandbox's host JVM: services are its child processes. It lives until the
+ * JVM exits, and is confined to the thread that created it.
+ */
+public final class LocalTestbed implements Testbed {
+  private final ServiceDirectory directory;
+  private final WaitTable waits = new WaitTable();
+  private final ProcessPool pool;
+  private final Startup startup;
+  private final HttpTraffic traffic;
+  private final Router router;
+  private final Stepper stepper;
+  private Set<Origin> origins = Set.of();
+  private volatile RunState run = new RunState(List.of(), false, waits::allocateGateId);
+
+  public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
+
+    Executor threads = Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-io"));
+    pool = new ProcessPool(settings);
+    directory = new ServiceDirectory(settings.catalog());
+    startup = new Startup(pool, waits, directory);
+    traffic = new HttpTraffic(startup, threads, () -> run);
+    router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
+    stepper = new Stepper(pool, waits, () -> run);
+    pool.setGatePort(
+        LoopbackServer.startServer(
+            threads, new AgentListener(pool, waits, startup, router, () -> run)));
+  }
+
+  public Router getRouter() {
+    return router;
+  }
+
+  public ProcessPool getProcessPool() {
+    return pool;
+  }
+
+  /** Starts a fresh process of {@code service} and describes it. */
+  public ServiceCheck checkService(String service) {
+    Origin origin = new Origin(0, service, "", "");
+    try {
+      startProcesses(Set.of(origin));
+      restartProcesses();
+    } catch (SandboxException e) {
+      return ServiceCheck.ofFailure(service, e);
+    }
+    ServiceProcess process = pool.getProcess(origin);
+    return new ServiceCheck(
+        service, true, "", getBuildDigest(origin), process.listPorts(), process.getUptime());
+  }
+
+  @Override
+  public boolean canStartService(String service) {
+    return directory.catalog().containsKey(service);
+  }
+
+  @Override
+  public Optional<String> findService(String target) {
+    return directory.findCertainService(target);
+  }
+
+  @Override
+  public void startProcesses(Set<Origin> requiredOrigins) {
+    endRun();
+    origins = Set.copyOf(requiredOrigins);
+    startMissingProcesses();
+  }
+
+  @Override
+  public void preferFreshProcesses(Set<Origin> requiredOrigins) {
+    if (pool.needsLaunch(requiredOrigins)
+        && MachineLoad.countIdleCores() >= requiredOrigins.size()) {
+      pool.listProcesses(process -> process.getState() == State.USED).stream()
+          .filter(
+              process ->
+                  requiredOrigins.stream()
+                      .map(Origin::service)
+                      .anyMatch(process.getService()::equals))
+          .forEach(ServiceProcess::kill);
+    }
+  }
+
+  @Override
+  public void restartProcesses() {
+    restartProcesses(0);
+  }
+
+  @Override
+  public void restartProcessesWithSpares() {
+    try {
+      restartProcesses(MachineLoad.countIdleCores());
+    } catch (SandboxException e) {
+      // Instances that start together may conflict, as in a schema migration.
+      SandboxLog.printLine("host", e);
+      restartProcesses(0);
+    }
+  }
+
+  private void restartProcesses(int idleCoreCount) {
+    endRun();
+    pool.replaceUsedProcesses(origins, idleCoreCount);
+    awaitStartingProcesses();
+  }
+
+  @Override
+  public boolean hasFreshProcesses() {
+    return pool.listAssignedProcesses().stream()
+        .allMatch(process -> process.getState() == State.FRESH);
+  }
+
+  @Override
+  public void exchangeProcesses() {
+    pool.rotateAssignments();
+  }
+
+  @Override
+  public String getBuildDigest(Origin origin) {
+    return Objects.requireNonNull(pool.getProcess(origin).getHello()).buildDigest();
+  }
+
+  @Override
+  public void beginRun(List<Trace> recordedTraces, boolean perturbed) {
+    run = new RunState(recordedTraces, perturbed, waits::allocateGateId);
+    for (Origin origin : origins) {
+      ServiceProcess process = pool.getProcess(origin);
+      process.requireAlive();
+      run.getAddresses()
+          .checkPolls(
+              origin,
+              waits.listWaits(wait -> wait.matches(process, Wait.Kind.POLL)).stream()
+                  .map(Wait::getEvent)
+                  .toList());
+    }
+  }
+
+  @Override
+  public void injectEntry(Event recordedEntry) {
+    ServiceProcess process = admitEntry(ValueSupplier.getTaskId(recordedEntry), recordedEntry);
+    switch (recordedEntry.operation().protocol()) {
+      case HTTP -> stepper.runStep(() -> traffic.injectRequest(process, recordedEntry));
+      case JOB -> stepper.startJob(process, recordedEntry);
+      default ->
+          throw new IllegalArgumentException(
+              "cannot inject an entry of protocol " + recordedEntry.operation().protocol());
+    }
+  }
+
+  @Override
+  public List<Gate> listGates() {
+    return Stream.<Gate>concat(
+            waits.listWaits(wait -> true).stream().flatMap(wait -> toGate(wait).stream()),
+            run.listCalls().stream().flatMap(call -> call.toGate().stream()))
+        .sorted(Comparator.comparingLong(Gate::id))
+        .toList();
+  }
+
+  @Override
+  public void releaseGate(Gate gate) {
+    Wait wait = waits.getWait(gate);
+    if (gate instanceof Gate.Timer timer) {
+      run.getValues().addSleep(timer.traceId(), timer.duration());
+    }
+    stepper.runStep(() -> waits.releaseWait(wait));
+  }
+
+  @Override
+  public void releaseDelivery(Gate.Delivery gate, Event recordedEntry) {
+    Wait wait = waits.getWait(gate);
+    wait.process().setState(State.USED);
+    run.addEntry(ValueSupplier.getTaskId(recordedEntry), recordedEntry);
+    stepper.runStep(() -> waits.releaseWait(wait, recordedEntry.position().traceId()));
+  }
+
+  @Override
+  public void forwardCall(Gate.Call gate, Event recordedCalleeEntry) {
+    ServiceProcess process = admitEntry(gate.event().getId(), recordedCalleeEntry);
+    stepper.runStep(() -> traffic.forwardCall(getCall(gate), process, recordedCalleeEntry));
+  }
+
+  @Override
+  public void answerCall(Gate.Call gate, Bytes response) {
+    stepper.runStep(() -> getCall(gate).answer(RecordedResponse.decode(response)));
+  }
+
+  @Override
+  public void failCall(Gate.Call gate, Completion completion) {
+    stepper.runStep(() -> getCall(gate).fail(completion));
+  }
+
+  @Override
+  public List<Event> takeCompletedEvents() {
+    return run.takeCompletedEvents();
+  }
+
+  @Override
+  public void awaitQuiescence() {
+    stepper.runStep(() -> {});
+  }
+
+  @Override
+  public void discardDelivery(Gate.Delivery gate) {
+    stepper.runStep(
+        () -> waits.releaseWait(waits.getWait(gate), ReplayEnvironment.DISCARDED_TRACE_ID));
+  }
+
+  @Override
+  public Optional<Runnable> findConsumerJobStart(Origin origin, String jobName) {
+    return waits
+        .listWaits(wait -> origin.equals(wait.process().getOrigin()) && wait.isStartOf(jobName))
+        .stream()
+        .findFirst()
+        .map(wait -> () -> stepper.startConsumerJob(wait));
+  }
+
+  @Override
+  public void endRun() {
+    if (!run.hasEntries()) {
+      return;
+    }
+    stepper.finishRun().forEach(ServiceProcess::kill);
+    run.listCalls().forEach(call -> call.fail(Completion.FAILED));
+    run = new RunState(List.of(), false, waits::allocateGateId);
+    startMissingProcesses();
+  }
+
+  private void startMissingProcesses() {
+    pool.assignProcesses(origins);
+    try {
+      awaitStartingProcesses();
+    } catch (SandboxException e) {
+      // A JVM refuses the sandbox's class sharing options beside an AOT cache of its own.
+      if (!pool.disableSharingAfterFailure()) {
+        throw e;
+      }
+      startMissingProcesses();
+    }
+  }
+
+  private void awaitStartingProcesses() {
+    if (startup.isInProgress()) {
+      stepper.parkBackgroundWork(startup.awaitReadiness(stepper::prepareDetector));
+    }
+  }
+
+  private ServiceProcess admitEntry(EventId taskId, Event recordedEntry) {
+    ServiceProcess process = pool.getProcess(recordedEntry.origin());
+    process.setState(State.USED);
+    run.addEntry(taskId, recordedEntry);
+    return process;
+  }
+
+  private RoutedCall getCall(Gate.Call gate) {
+    return run.obtainCall(gate.event().getId());
+  }
+
+  /**
+   * Libraries enforce a timeout with a delayed task. So a delayed task counts as a timeout while
+   * the task that scheduled it, or one of its branches, waits at a command or call.
+   */
+  private boolean mayEnforceTimeout(Wait wait) {
+    if (wait.getKind() != Wait.Kind.DELAYED_JOB) {
+      return false;
+    }
+    StepPath path = wait.getTimer().path();
+    return Stream.concat(
+            waits.listWaits(other -> other.getKind() == Wait.Kind.COMMAND).stream()
+                .map(Wait::getEvent),
+            run.listCalls().stream().flatMap(call -> call.toGate().stream()).map(Gate.Call::event))
+        .anyMatch(
+            event ->
+                event.position().traceId() == wait.getTraceId()
+                    && event.getPath().isInside(path.getPrefix(path.depth() - 1)));
+  }
+
+  private Optional<Gate> toGate(Wait wait) {
+    Origin origin = wait.process().getOrigin();
+    Wait.Kind kind = wait.getKind();
+    boolean visible =
+        kind == Wait.Kind.POLL
+            || kind == Wait.Kind.DELIVERY
+            || run.containsTrace(wait.getTraceId());
+    if (origin == null || !visible) {
+      return Optional.empty();
+    }
+    if (wait.isTimer()) {
+      return Optional.of(
+          new Gate.Timer(
+              wait.gateId(),
+              kind == Wait.Kind.TIMEOUT || mayEnforceTimeout(wait)
+                  ? Gate.Timer.Kind.TIMEOUT
+                  : Gate.Timer.Kind.SLEEP,
+              origin,
+              wait.getTraceId(),
+              wait.getTimer().path(),
+              wait.getDuration()));
+    }
+    Event event = run.translateEvent(wait.process(), wait.getEvent());
+    if (kind == Wait.Kind.COMMAND) {
+      run.getAddresses().checkCommand(event);
+      return Optional.of(new Gate.Command(wait.gateId(), event));
+    }
+    return Optional.of(
+        kind == Wait.Kind.POLL
+            ? new Gate.Poll(wait.gateId(), event)
+            : new Gate.Delivery(wait.gateId(), event));
+  }
+}

@@ -1,0 +1,258 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.sandbox.testbed.ServiceProcess.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The service processes of one sandbox. Distinct origins always have distinct processes. Unassigned
+ * processes stay warm until memory runs short. Thread-safe.
+ */
+public final class ProcessPool {
+  /** The memory reserved for a process that has not started yet. */
+  private static final long STARTING_PROCESS_BYTES = 256L << 20;
+
+  /** Each instance of a service holds its own database connections. */
+  private static final int MAX_PARALLEL_SET_COUNT = 5;
+
+  private final ClassSharing sharing;
+  private final ServiceLauncher launcher;
+  private final long memoryLimitBytes;
+
+  /** By process key, least recently assigned first. */
+  private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
+
+  private final Set<String> buildPaths = new HashSet<>();
+  private long nextProcessKey;
+  private int gatePort;
+
+  ProcessPool(TestbedSettings settings) {
+    sharing = new ClassSharing(settings);
+    launcher = new ServiceLauncher(settings, sharing);
+    memoryLimitBytes = settings.memoryLimitBytes();
+  }
+
+  public ClassSharing getClassSharing() {
+    return sharing;
+  }
+
+  /**
+   * Returns whether a process failed that had class sharing options, which its service then loses.
+   */
+  synchronized boolean disableSharingAfterFailure() {
+    boolean disabled = false;
+    for (ServiceProcess process : listProcesses(ServiceProcess::hasFailed)) {
+      disabled |= sharing.disableService(process.getService());
+    }
+    return disabled;
+  }
+
+  /** Must precede the first launch. */
+  synchronized void setGatePort(int gatePort) {
+    this.gatePort = gatePort;
+  }
+
+  /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
+  synchronized void assignProcesses(Collection<Origin> origins) {
+    listProcesses(process -> process.getOrigin() != null && !origins.contains(process.getOrigin()))
+        .forEach(process -> process.setOrigin(null));
+    serveOrigins(origins, State.USED);
+  }
+
+  /**
+   * Gives each origin a process that has served no request. If that takes new processes, spares
+   * start beside them as far as {@code idleCoreCount} and the memory limit allow.
+   */
+  synchronized void replaceUsedProcesses(Collection<Origin> origins, int idleCoreCount) {
+    List<ServiceProcess> used =
+        listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
+    long usedBytes = used.stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    used.forEach(ServiceProcess::kill);
+    List<Origin> launched = serveOrigins(origins, State.FRESH);
+    if (launched.isEmpty()) {
+      return;
+    }
+    long bytesPerSet = Math.max(usedBytes, launched.size() * STARTING_PROCESS_BYTES);
+    long setCount =
+        Math.min(
+            Math.min(MAX_PARALLEL_SET_COUNT, idleCoreCount / launched.size()),
+            computeFreeBytes() / bytesPerSet);
+    for (int setIndex = 1; setIndex < setCount; setIndex++) {
+      launched.forEach(origin -> launchProcess(origin.service()));
+    }
+  }
+
+  /** Whether some service has fewer processes than {@code origins} need. */
+  synchronized boolean needsLaunch(Collection<Origin> origins) {
+    List<String> services = new ArrayList<>(origins.stream().map(Origin::service).toList());
+    listProcesses(ServiceProcess::isAlive)
+        .forEach(process -> services.remove(process.getService()));
+    return !services.isEmpty();
+  }
+
+  /** Moves each origin to the next assigned process of its service. */
+  synchronized void rotateAssignments() {
+    for (List<ServiceProcess> instances :
+        listAssignedProcesses().stream()
+            .collect(Collectors.groupingBy(ServiceProcess::getService))
+            .values()) {
+      Origin previous = instances.get(instances.size() - 1).getOrigin();
+      for (ServiceProcess process : instances) {
+        Origin current = process.getOrigin();
+        process.setOrigin(previous);
+        previous = current;
+      }
+    }
+  }
+
+  /** Returns the number of processes launched so far. */
+  public synchronized long countLaunches() {
+    return nextProcessKey;
+  }
+
+  /** Returns a process of {@code service} that is ready or starting, and starts one if needed. */
+  synchronized ServiceProcess obtainProcess(String service) {
+    return listProcesses(other -> other.getService().equals(service) && other.isAlive()).stream()
+        .max(Comparator.comparing(ServiceProcess::getState))
+        .orElseGet(() -> launchProcess(service));
+  }
+
+  /** Returns the process whose agent sent {@code hello}, or empty if it has been discarded. */
+  synchronized Optional<ServiceProcess> registerAgent(AgentMessage.Hello hello) {
+    ServiceProcess process = processes.get(hello.processKey());
+    if (process != null) {
+      process.setHello(hello);
+      sharing.addProcess(process, hello);
+    }
+    return Optional.ofNullable(process);
+  }
+
+  /** Returns the ids of the child processes that are not assigned, starting or {@code involved}. */
+  Set<Long> listUninvolvedProcessIds(List<ServiceProcess> involved) {
+    return listProcesses(
+            process -> process.getOrigin() == null && process.getState() != State.STARTING)
+        .stream()
+        .filter(process -> !involved.contains(process))
+        .map(process -> process.getHandle().pid())
+        .collect(Collectors.toSet());
+  }
+
+  ServiceProcess getProcess(Origin origin) {
+    return findProcess(origin)
+        .orElseThrow(() -> new IllegalArgumentException("no process is assigned to " + origin));
+  }
+
+  synchronized List<ServiceProcess> listProcesses(Predicate<ServiceProcess> filter) {
+    return processes.values().stream().filter(filter).toList();
+  }
+
+  List<ServiceProcess> listAssignedProcesses() {
+    return listProcesses(process -> process.getOrigin() != null);
+  }
+
+  public Set<String> listWarmServices() {
+    return listProcesses(ServiceProcess::isAlive).stream()
+        .map(ServiceProcess::getService)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the jars, class directories and scripts from which services have been started. */
+  public synchronized Set<String> listBuildPaths() {
+    processes.values().forEach(process -> buildPaths.addAll(process.listBuildPaths()));
+    return Set.copyOf(buildPaths);
+  }
+
+  /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
+  public synchronized void enforceMemoryLimit() {
+    if (!evictProcesses(0)) {
+      processes.values().stream()
+          .max(Comparator.comparingLong(ProcessPool::readResidentBytes))
+          .ifPresent(
+              process ->
+                  process.kill(
+                      "was ended because the sandbox exceeded its memory limit of "
+                          + (memoryLimitBytes >> 20)
+                          + " MiB",
+                      "lower the service's heap size or `--sandbox-slots`"));
+    }
+  }
+
+  /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
+  private boolean evictProcesses(long neededBytes) {
+    long freeBytes = computeFreeBytes();
+    for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
+      if (freeBytes < neededBytes) {
+        freeBytes += readResidentBytes(process);
+        process.kill();
+      }
+    }
+    return freeBytes >= neededBytes;
+  }
+
+  private long computeFreeBytes() {
+    return memoryLimitBytes
+        - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
+  }
+
+  /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
+  private List<Origin> serveOrigins(Collection<Origin> origins, State latestState) {
+    disableSharingAfterFailure();
+    processes.values().removeIf(process -> !process.isAlive());
+    List<Origin> unserved = new ArrayList<>();
+    for (Origin origin : origins) {
+      if (findProcess(origin).isEmpty() && !assignWarmProcess(origin, latestState)) {
+        unserved.add(origin);
+      }
+    }
+    if (!unserved.isEmpty()) {
+      evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
+    }
+    unserved.forEach(origin -> launchProcess(origin.service()).setOrigin(origin));
+    return unserved;
+  }
+
+  /** Prefers a used process, which leaves fresh ones for restarts. */
+  private boolean assignWarmProcess(Origin origin, State latestState) {
+    Optional<Map.Entry<Long, ServiceProcess>> warm =
+        processes.entrySet().stream()
+            .filter(entry -> entry.getValue().getOrigin() == null)
+            .filter(entry -> entry.getValue().getState().compareTo(latestState) <= 0)
+            .filter(entry -> entry.getValue().getService().equals(origin.service()))
+            .max(Comparator.comparing(entry -> entry.getValue().getState()))
+            .map(Map.Entry::copyOf);
+    warm.ifPresent(
+        entry -> {
+          processes.remove(entry.getKey());
+          processes.put(entry.getKey(), entry.getValue());
+          entry.getValue().setOrigin(origin);
+        });
+    return warm.isPresent();
+  }
+
+  private ServiceProcess launchProcess(String service) {
+    long processKey = nextProcessKey++;
+    ServiceProcess process = launcher.launchProcess(service, processKey, gatePort);
+    processes.put(processKey, process);
+    return process;
+  }
+
+  private Optional<ServiceProcess> findProcess(Origin origin) {
+    return listProcesses(process -> origin.equals(process.getOrigin())).stream().findFirst();
+  }
+
+  private static long readResidentBytes(ServiceProcess process) {
+    return ProcessTrees.readResidentBytes(process.getHandle());
+  }
+}

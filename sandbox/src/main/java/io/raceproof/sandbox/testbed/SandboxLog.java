@@ -1,0 +1,34 @@
+package io.raceproof.sandbox.testbed;
+
+import java.time.Instant;
+import java.util.Set;
+
+/**
+ * Diagnostics on standard error. With {@link #VARIABLE} set to {@code jobs} a sandbox prints the
+ * cost of each job; with {@code runs} also each run; with any other value also service output and
+ * agent messages.
+ */
+public final class SandboxLog {
+  public static final String VARIABLE = "RACEPROOF_SANDBOX_LOG";
+
+  private static final String LEVEL = System.getenv().getOrDefault(VARIABLE, "");
+  private static final boolean ENABLED = !Set.of("", "jobs", "runs").contains(LEVEL);
+
+  private SandboxLog() {}
+
+  /** Must precede the creation of the host's loggers. */
+  public static void configureLoggers() {
+    String prefix = "org.slf4j.simpleLogger.log.io.raceproof.replay.";
+    if (!LEVEL.isEmpty()) {
+      System.setProperty(prefix + "host", "debug");
+      System.setProperty(prefix + "proof", LEVEL.equals("jobs") ? "info" : "debug");
+    }
+  }
+
+  public static void printLine(String source, Object message) {
+    if (ENABLED) {
+      String text = message.toString().replaceAll("\\p{Cntrl}", " ");
+      System.err.println(Instant.now() + " [" + source + "] " + text);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Removes a catalog entry's secrets from text that leaves the sandbox. Any variable may hold a
+ * secret, so a value is replaced by {@code ${NAME}} unless it is short and its name is not that of
+ * a secret. Immutable.
+ */
+final class SecretMask {
+  private static final int MIN_VALUE_LENGTH = 8;
+  private static final String MASK = "***";
+  private static final String SECRET_WORD = "(?:pass|pwd|secret|token|key|credential|auth)";
+  private static final Pattern SECRET_NAME = Pattern.compile("(?i)" + SECRET_WORD);
+
+  /** Group 1 is the password of a URL, of an assignment in any common syntax, or of an option. */
+  private static final List<Pattern> EMBEDDED_SECRETS =
+      Stream.of(
+              "://[^/:@\\s]*:([^/\\s]+)@",
+              SECRET_WORD + "[\\w.-]{0,40}[\"']?\\s*[=:]\\s*[\"']([^\"']+)",
+              SECRET_WORD + "[\\w.-]{0,40}(?:=|: )([^\\s\"'&;]+)",
+              "(?<!\\S)--?[\\w.-]{0,80}" + SECRET_WORD + "[\\w.-]{0,40}[= ]([^\\s-]\\S*)")
+          .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
+          .toList();
+
+  private final Map<String, String> replacements = new HashMap<>();
+  private final Pattern secrets;
+
+  SecretMask(ServiceEntry entry) {
+    addEmbeddedSecrets(String.join(" ", entry.command()));
+    for (String credential : entry.credentials().values()) {
+      addSecret(credential.substring(credential.indexOf(' ') + 1), MASK);
+      addSecret(credential, MASK);
+    }
+    new TreeMap<>(entry.env()).forEach(this::addVariable);
+    secrets =
+        Pattern.compile(
+            replacements.keySet().stream()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .map(SecretMask::buildRegex)
+                .collect(Collectors.joining("|")));
+  }
+
+  String maskLine(String line) {
+    return replacements.isEmpty()
+        ? line
+        : secrets
+            .matcher(line)
+            .replaceAll(
+                match -> Matcher.quoteReplacement(replacements.getOrDefault(match.group(), MASK)));
+  }
+
+  /** A short secret inside a longer word is a coincidence. */
+  private static String buildRegex(String secret) {
+    String literal = Pattern.quote(secret);
+    return secret.length() < MIN_VALUE_LENGTH
+        ? "(?<!\\p{Alnum})" + literal + "(?!\\p{Alnum})"
+        : literal;
+  }
+
+  private void addVariable(String name, String value) {
+    addEmbeddedSecrets(value);
+    value
+        .lines()
+        .filter(line -> line.length() >= MIN_VALUE_LENGTH || SECRET_NAME.matcher(name).find())
+        .forEach(line -> addSecret(line, "${" + name + "}"));
+  }
+
+  private void addEmbeddedSecrets(String text) {
+    for (Pattern pattern : EMBEDDED_SECRETS) {
+      pattern.matcher(text).results().forEach(match -> addSecret(match.group(1), MASK));
+    }
+  }
+
+  private void addSecret(String secret, String replacement) {
+    if (!secret.isBlank()) {
+      replacements.put(secret.strip(), replacement);
+    }
+  }
+}

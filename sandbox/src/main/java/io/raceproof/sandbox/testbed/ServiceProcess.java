@@ -1,0 +1,209 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.io.ProcessTrees;
+import java.io.File;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One running catalog command, and what its agent has reported. Thread-safe. */
+final class ServiceProcess {
+
+  private static final int SIGKILL_STATUS = 137;
+
+  private final String service;
+  private final ServiceEntry entry;
+  private final String bindAddress;
+  private final Process process;
+  private final SecretMask mask;
+  private final OutputTail output;
+  private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
+  private final long startNanos = System.nanoTime();
+  private volatile AgentMessage.@Nullable Hello hello;
+  private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
+  private volatile @Nullable Origin origin;
+  private volatile State state = State.STARTING;
+  private volatile @Nullable SandboxException killCause;
+
+  /** A process passes through these in order. */
+  enum State {
+    STARTING,
+    /** Ready, and has served no request. */
+    FRESH,
+    USED
+  }
+
+  ServiceProcess(String service, ServiceEntry entry, String bindAddress, Process process) {
+    this.service = service;
+    this.entry = entry;
+    this.bindAddress = bindAddress;
+    this.process = process;
+    mask = new SecretMask(entry);
+    output = OutputTail.startReading(service, process.getInputStream(), mask);
+  }
+
+  String getService() {
+    return service;
+  }
+
+  ServiceEntry getEntry() {
+    return entry;
+  }
+
+  ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Whether the process has exited with an error of its own. */
+  boolean hasFailed() {
+    return !process.isAlive() && process.exitValue() != 0 && process.exitValue() != SIGKILL_STATUS;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void setState(State state) {
+    this.state = state;
+  }
+
+  Duration getUptime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Returns the recorded process that this one stands in for, or null if it is unassigned. */
+  @Nullable Origin getOrigin() {
+    return origin;
+  }
+
+  void setOrigin(@Nullable Origin origin) {
+    this.origin = origin;
+  }
+
+  AgentMessage.@Nullable Hello getHello() {
+    return hello;
+  }
+
+  /** A wrapper script may start several JVMs; the last one is taken to be the service. */
+  void setHello(AgentMessage.Hello hello) {
+    this.hello = hello;
+  }
+
+  /** Returns the class path, and the paths in the command that are not directories. */
+  List<String> listBuildPaths() {
+    AgentMessage.Hello current = hello;
+    Stream<Path> classPath =
+        current == null
+            ? Stream.empty()
+            : Stream.of(current.classPath().split(File.pathSeparator, -1))
+                .map(Path.of(entry.workingDirectory())::resolve);
+    return Stream.concat(
+            classPath,
+            CatalogPaths.listCommandPaths(entry).stream().filter(path -> !Files.isDirectory(path)))
+        .map(Path::toString)
+        .toList();
+  }
+
+  void addListener(AgentMessage.Listening listener) {
+    listeners.add(listener);
+  }
+
+  List<Integer> listPorts() {
+    return listeners.stream().map(AgentMessage.Listening::requestedPort).toList();
+  }
+
+  /**
+   * Returns where a request that production received on {@code recordedPort} goes: to that port,
+   * else to the catalog's, else to the first that the service bound.
+   */
+  Optional<InetSocketAddress> findAddress(int recordedPort) {
+    return findListener(recordedPort)
+        .or(() -> findListener(Objects.requireNonNullElse(entry.port(), recordedPort)))
+        .or(() -> listeners.stream().findFirst())
+        .map(listener -> new InetSocketAddress(bindAddress, listener.actualPort()));
+  }
+
+  /** Describes {@code problem}, a predicate such as {@code "exited"}, with the last output. */
+  SandboxException createFailure(String problem, String remedy) {
+    String tail = output.getText();
+    return new SandboxException(
+        "service " + service + " " + problem + (tail.isEmpty() ? "" : "; its last output: " + tail),
+        remedy);
+  }
+
+  void addHookFailure(AgentMessage.HookFailed failure) {
+    if (firstHookFailure == null) {
+      firstHookFailure = failure;
+    }
+  }
+
+  /** Ends a process whose operations may have bypassed their gates, and throws. */
+  void requireWorkingHooks() {
+    AgentMessage.HookFailed failure = firstHookFailure;
+    if (failure != null) {
+      kill();
+      throw new SandboxException(
+          "hook "
+              + failure.library()
+              + " of service "
+              + service
+              + " failed in the sandbox: "
+              + failure.description(),
+          "use a version of " + failure.library() + " that docs/agent.md lists as tested");
+    }
+  }
+
+  void requireAlive() {
+    if (process.isAlive()) {
+      return;
+    }
+    SandboxException cause = killCause;
+    if (cause != null) {
+      throw cause;
+    }
+    output.awaitEnd();
+    String problem = "exited with status " + process.exitValue() + " in the sandbox";
+    String remedy =
+        process.exitValue() == 0
+            ? "check `services." + service + ".command`, which must stay in the foreground"
+            : "check the command and `env` of `services." + service + "`";
+    throw output.getText().isEmpty()
+        ? createFailure(
+            problem + " and printed nothing", remedy + "; log to standard output to see the cause")
+        : createFailure(problem, remedy);
+  }
+
+  /**
+   * Ends the process. {@link #requireAlive} then reports {@code problem} instead of the exit
+   * status.
+   */
+  void kill(String problem, String remedy) {
+    if (process.isAlive()) {
+      killCause = createFailure(mask.maskLine(problem), remedy);
+      kill();
+    }
+  }
+
+  void kill() {
+    ProcessTrees.killTree(process);
+  }
+
+  private Optional<AgentMessage.Listening> findListener(int port) {
+    return listeners.stream().filter(listener -> listener.requestedPort() == port).findFirst();
+  }
+}

@@ -1,0 +1,235 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.sandbox.quiescence.QuiescenceDetector;
+import io.raceproof.stores.api.StoreDrivers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Advances the services from one quiescent state to the next. Confined to the testbed's thread. */
+final class Stepper {
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * How long a step that has had no visible effect may wait on a library's real timer, such as a
+   * producer's batching delay, before its task counts as blocked.
+   */
+  private static final Duration SILENT_STEP_TIMEOUT = Duration.ofMillis(20);
+
+  /** Scans before a task reaches its next gate are wasted, but a blocked task never gets there. */
+  private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(5);
+
+  private static final Duration SILENT_STEP_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** A longer sleep outside any trace keeps a main thread from exiting, and must never end. */
+  private static final Duration MAX_LOOP_INTERVAL = Duration.ofDays(1);
+
+  private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
+  private static final Duration MAX_PAUSE_IN_JOB = Duration.ofMinutes(1);
+  private static final int MAX_DRAIN_ROUNDS = 200;
+
+  private final QuiescenceDetector detector = new QuiescenceDetector();
+  private final ProcessPool pool;
+  private final WaitTable waits;
+  private final Supplier<RunState> currentRun;
+  private final List<JobRun> startedJobs = new ArrayList<>();
+  private final List<JobRun> queuedJobs = new ArrayList<>();
+
+  private List<ServiceProcess> parkingProcesses = List.of();
+
+  private record JobRun(ServiceProcess process, String name, long traceId) {}
+
+  Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
+    this.pool = pool;
+    this.waits = waits;
+    this.currentRun = currentRun;
+  }
+
+  /** Returns the detector, set to observe the assigned and the starting processes. */
+  QuiescenceDetector prepareDetector() {
+    detector.setExcludedProcesses(pool.listUninvolvedProcessIds(parkingProcesses));
+    return detector;
+  }
+
+  /** Runs {@code action} and waits until everything that it causes has happened. */
+  void runStep(Runnable action) {
+    RunState run = currentRun.get();
+    long progressCount = run.getProgressCount();
+    long arrivalCount = run.getArrivalCount();
+    action.run();
+    run.awaitArrival(arrivalCount, ARRIVAL_TIMEOUT);
+    awaitQuiescence();
+    long startNanos = System.nanoTime();
+    while ((run.getProgressCount() == progressCount
+            || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
+        && System.nanoTime() - startNanos < SILENT_STEP_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(SILENT_STEP_POLL_INTERVAL.toNanos());
+      awaitQuiescence();
+    }
+    // A consumer that pauses between polls goes on to its next poll.
+    releaseWaits(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) && waits.isConsumerThread(wait));
+    requireIdleConsumerJobs();
+    if (!queuedJobs.isEmpty()) {
+      tryStartJob(queuedJobs.get(0));
+    }
+  }
+
+  /**
+   * Starts the job that {@code recordedEntry} ran, now or once the job that occupies its thread has
+   * ended.
+   */
+  void startJob(ServiceProcess process, Event recordedEntry) {
+    JobRun job =
+        new JobRun(process, recordedEntry.operation().target(), recordedEntry.position().traceId());
+    if (tryStartJob(job)) {
+      return;
+    }
+    if (startedJobs.stream().anyMatch(started -> started.process.equals(process))) {
+      queuedJobs.add(job);
+      return;
+    }
+    // An exception in an earlier run may have cancelled the job.
+    process.kill();
+    throw process.createFailure(
+        "did not start job " + job.name + " in the sandbox",
+        "enable the job in the settings of `services." + process.getService() + "`");
+  }
+
+  /** Releases the timer or the entry gate of a job, whose run then polls for deliveries. */
+  void startConsumerJob(Wait start) {
+    start.process().setState(ServiceProcess.State.USED);
+    runStep(() -> waits.releaseWait(start, ReplayEnvironment.CONSUMER_JOB_TRACE_ID));
+  }
+
+  /** Such work belongs to no actor, so it would wait at its gate forever. */
+  private void requireIdleConsumerJobs() {
+    for (Wait wait : waits.listWaits(each -> each.getKind() == Wait.Kind.COMMAND)) {
+      if (wait.getTraceId() == ReplayEnvironment.CONSUMER_JOB_TRACE_ID) {
+        wait.process().kill();
+        throw wait.process()
+            .createFailure(
+                "runs a job that does more than handle each message",
+                "wait for an occurrence that records the whole job");
+      }
+    }
+  }
+
+  /** Brings {@code job} to its entry gate and releases that, unless it does not get there. */
+  private boolean tryStartJob(JobRun job) {
+    Predicate<Wait> isOwn = wait -> wait.process().equals(job.process);
+    Predicate<Wait> isEntry =
+        wait ->
+            wait.matches(job.process, Wait.Kind.JOB_ENTRY)
+                && wait.getEvent().operation().target().equals(job.name);
+    if (waits.listWaits(isEntry).isEmpty()) {
+      List<Wait> timers =
+          waits.listWaits(
+              isOwn.and(wait -> wait.isTimer() && wait.getTimer().jobName().equals(job.name)));
+      releaseWaits(
+          timers.isEmpty()
+              ? isOwn.and(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL))
+              : timers.get(0)::equals);
+    }
+    List<Wait> entries = waits.listWaits(isEntry);
+    if (!entries.isEmpty()) {
+      queuedJobs.remove(job);
+      startedJobs.add(job);
+      runStep(() -> waits.releaseWait(entries.get(0), job.traceId));
+    }
+    return !entries.isEmpty();
+  }
+
+  /** Ends the work that start-up left unfinished, and brings each loop to its first gate. */
+  void parkBackgroundWork(List<ServiceProcess> readyProcesses) {
+    parkingProcesses = readyProcesses;
+    releaseWaits(
+        wait -> readyProcesses.contains(wait.process()) && isLoopSleep(wait, MAX_INITIAL_DELAY));
+    drainWaits(
+        wait ->
+            readyProcesses.contains(wait.process())
+                && (wait.getKind() == Wait.Kind.COMMAND
+                    || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)));
+    parkingProcesses = List.of();
+  }
+
+  /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */
+  Set<ServiceProcess> finishRun() {
+    startedJobs.clear();
+    queuedJobs.clear();
+    RunState run = currentRun.get();
+    Predicate<Wait> isInRun =
+        wait -> wait.getKind() == Wait.Kind.DELIVERY || run.containsTrace(wait.getTraceId());
+    try {
+      drainWaits(isInRun);
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+      return Set.copyOf(pool.listAssignedProcesses());
+    }
+    Set<ServiceProcess> unfinished = new HashSet<>(run.listProcessesWithOpenRequests());
+    waits.listWaits(isInRun).forEach(wait -> unfinished.add(wait.process()));
+    return unfinished;
+  }
+
+  /** Releases what matches until nothing does. Calls fail, and timeouts expire last. */
+  private void drainWaits(Predicate<Wait> filter) {
+    for (int round = 0; round < MAX_DRAIN_ROUNDS; round++) {
+      List<RoutedCall> calls =
+          currentRun.get().listCalls().stream().filter(call -> call.toGate().isPresent()).toList();
+      List<Wait> steps = waits.listWaits(filter.and(wait -> wait.getKind() != Wait.Kind.TIMEOUT));
+      List<Wait> released = steps.isEmpty() && calls.isEmpty() ? waits.listWaits(filter) : steps;
+      if (released.isEmpty() && calls.isEmpty()) {
+        return;
+      }
+      runStep(
+          () -> {
+            calls.forEach(call -> call.fail(Completion.FAILED));
+            released.forEach(this::endWait);
+          });
+    }
+  }
+
+  /** The handler of a leftover broadcast would belong to no run, and would block its subscriber. */
+  private void endWait(Wait wait) {
+    boolean broadcast =
+        wait.getKind() == Wait.Kind.DELIVERY && StoreDrivers.isBroadcast(wait.getEvent());
+    waits.releaseWait(wait, broadcast ? ReplayEnvironment.DISCARDED_TRACE_ID : wait.getTraceId());
+  }
+
+  private void releaseWaits(Predicate<Wait> filter) {
+    List<Wait> released = waits.listWaits(filter);
+    if (!released.isEmpty()) {
+      released.forEach(waits::releaseWait);
+      awaitQuiescence();
+    }
+  }
+
+  private void awaitQuiescence() {
+    if (!prepareDetector().awaitQuiescence(STEP_TIMEOUT)) {
+      List<String> threadNames = detector.listRunningThreads();
+      pool.listAssignedProcesses().forEach(ServiceProcess::kill);
+      throw new SandboxException(
+          "threads " + threadNames + " ran for " + STEP_TIMEOUT.toSeconds() + " s without blocking",
+          "turn off busy-waiting threads in the catalog's settings for these services");
+    }
+    for (ServiceProcess process : pool.listAssignedProcesses()) {
+      process.requireWorkingHooks();
+      process.requireAlive();
+    }
+  }
+
+  private boolean isLoopSleep(Wait wait, Duration maxDuration) {
+    return wait.getKind() == Wait.Kind.SLEEP
+        && !currentRun.get().containsTrace(wait.getTraceId())
+        && wait.getDuration().compareTo(maxDuration) <= 0;
+  }
+}

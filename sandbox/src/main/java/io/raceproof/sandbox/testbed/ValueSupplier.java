@@ -1,0 +1,109 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.gate.TaskValues;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the recorded clock and random values of each task of one run. A recorded task's values are
+ * supplied once, so that a retried entry never repeats a random id. Thread-safe.
+ */
+final class ValueSupplier {
+  private final List<Event> recordedEvents;
+  private final boolean perturbed;
+
+  /** By the id of the task's path. */
+  private final Map<EventId, List<ConsumedValue>> unusedValues = new HashMap<>();
+
+  /** By the id of the live entry's task path. */
+  private final Map<EventId, Event> recordedEntries = new HashMap<>();
+
+  private final Map<Long, Long> sleptNanosByTrace = new HashMap<>();
+
+  ValueSupplier(List<Trace> recordedTraces, boolean perturbed) {
+    this.perturbed = perturbed;
+    recordedEvents =
+        recordedTraces.stream()
+            .flatMap(trace -> trace.events().stream())
+            .filter(event -> event.kind() == EventKind.VALUES)
+            .toList();
+    for (Event event : recordedEvents) {
+      unusedValues
+          .computeIfAbsent(getTaskId(event), id -> new ArrayList<>())
+          .addAll(ConsumedValue.decodeAll(event.operation().request()));
+    }
+  }
+
+  static EventId getTaskId(Event event) {
+    StepPath path = event.getPath();
+    return new EventId(event.position().traceId(), path.getPrefix(path.depth() - 1));
+  }
+
+  /**
+   * Makes the live task {@code taskId} and its forks consume the values of {@code recordedEntry}.
+   */
+  synchronized void addEntry(EventId taskId, Event recordedEntry) {
+    recordedEntries.put(taskId, recordedEntry);
+  }
+
+  /** Advances the clocks of the tasks that start later in the trace. */
+  synchronized void addSleep(long traceId, Duration duration) {
+    sleptNanosByTrace.merge(traceId, duration.toNanos(), Long::sum);
+  }
+
+  /** Returns empty for a task that belongs to no entry of this run. */
+  synchronized Optional<TaskValues> takeValues(AgentMessage.ValuesQuery query) {
+    StepPath livePath = query.taskPath();
+    for (int depth = livePath.depth(); depth >= 0; depth--) {
+      Event entry = recordedEntries.get(new EventId(query.traceId(), livePath.getPrefix(depth)));
+      if (entry != null) {
+        StepPath recordedPath = getTaskId(entry).path();
+        for (int index = depth; index < livePath.depth(); index++) {
+          recordedPath = recordedPath.appendStep(livePath.getStep(index));
+        }
+        List<ConsumedValue> values =
+            unusedValues.remove(new EventId(entry.position().traceId(), recordedPath));
+        long epochNanos =
+            getStartNanos(entry) + sleptNanosByTrace.getOrDefault(query.traceId(), 0L);
+        return Optional.of(
+            new TaskValues(
+                epochNanos,
+                epochNanos + estimateMonotonicOffset(entry.origin()),
+                values == null ? List.of() : values,
+                perturbed));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Keeps derived monotonic readings comparable with those that {@code origin} recorded. */
+  private long estimateMonotonicOffset(Origin origin) {
+    for (Event event : recordedEvents) {
+      if (event.origin().equals(origin)) {
+        for (ConsumedValue value : ConsumedValue.decodeAll(event.operation().request())) {
+          if (value.source() == ConsumedValue.Source.MONOTONIC_NANOS) {
+            return value.value() - getStartNanos(event);
+          }
+        }
+      }
+    }
+    return 0;
+  }
+
+  private static long getStartNanos(Event event) {
+    return TimeUnit.MICROSECONDS.toNanos(event.position().startMicros());
+  }
+}

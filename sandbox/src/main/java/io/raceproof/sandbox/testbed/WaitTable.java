@@ -1,0 +1,71 @@
+package io.raceproof.sandbox.testbed;
+
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.GateConnection;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Predicate;
+
+/** The waits of all processes, in order of arrival. Each is released at most once. Thread-safe. */
+final class WaitTable {
+  private final Map<Long, Wait> waits = new LinkedHashMap<>();
+  private final Map<ServiceProcess, Set<Long>> consumerThreadIds = new WeakHashMap<>();
+  private long nextGateId;
+
+  synchronized long allocateGateId() {
+    return nextGateId++;
+  }
+
+  synchronized Wait addWait(
+      ServiceProcess process, GateConnection connection, GateConnection.Request request) {
+    Wait wait = new Wait(allocateGateId(), process, connection, request);
+    waits.put(wait.gateId(), wait);
+    if (wait.getKind() == Wait.Kind.POLL) {
+      consumerThreadIds.computeIfAbsent(process, key -> new HashSet<>()).add(wait.getThreadId());
+    }
+    return wait;
+  }
+
+  /** Whether the thread of {@code wait} has ever polled a queue. */
+  synchronized boolean isConsumerThread(Wait wait) {
+    return consumerThreadIds.getOrDefault(wait.process(), Set.of()).contains(wait.getThreadId());
+  }
+
+  synchronized void removeWaits(Predicate<Wait> filter) {
+    waits.values().removeIf(filter);
+  }
+
+  synchronized List<Wait> listWaits(Predicate<Wait> filter) {
+    return waits.values().stream().filter(wait -> wait.process().isAlive()).filter(filter).toList();
+  }
+
+  synchronized Wait getWait(Gate gate) {
+    Wait wait = waits.get(gate.id());
+    if (wait == null) {
+      throw new SandboxException(
+          "a task left its gate before the replay released it",
+          "check whether the service exited or interrupted the task");
+    }
+    return wait;
+  }
+
+  /** Releases {@code wait}; a root entry keeps its provisional trace id. */
+  void releaseWait(Wait wait) {
+    releaseWait(wait, wait.getTraceId());
+  }
+
+  synchronized void releaseWait(Wait wait, long traceId) {
+    if (waits.remove(wait.gateId()) != null) {
+      try {
+        wait.connection().writeReply(wait.request().id(), GateConnection.encodeNumber(traceId));
+      } catch (IOException processExited) {
+        SandboxLog.printLine(wait.process().getService(), processExited);
+      }
+    }
+  }
+}

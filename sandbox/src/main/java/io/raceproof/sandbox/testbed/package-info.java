@@ -1,0 +1,2 @@
+/** Service processes, their gates and their steps. */
+package io.raceproof.sandbox.testbed;

@@ -1,0 +1,44 @@
+package io.raceproof.sandbox.testbed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.config.ServiceEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SecretMaskTest {
+  private final SecretMask mask =
+      new SecretMask(
+          new ServiceEntry(
+              List.of("java", "-Ddb.password=a&b;c1", "-jar", "app.jar", "--api-key", "k-42"),
+              Map.of(
+                  "DB_PASSWORD", "pw1",
+                  "STRIPE", "sk_test_$51Hx",
+                  "DB_URL", "postgresql://shop:s3cr@db/shop?sslpassword=tls9",
+                  "SETTINGS", "{\"mail\": {\"password\": \"two words\"}}",
+                  "CERTIFICATE", "MIIEvQIBADANBg\nkqhkiG9w0BAQEF",
+                  "PORT", "8081"),
+              "/srv",
+              null,
+              null,
+              Duration.ofMinutes(1),
+              Map.of("authorization", "Bearer abc.def")));
+
+  @ParameterizedTest
+  @CsvSource({
+    "login with pw1 failed, login with ${DB_PASSWORD} failed",
+    "bad key sk_test_$51Hx, bad key ${STRIPE}",
+    "no driver for postgresql://shop:s3cr@db/shop?sslpassword=tls9, no driver for ${DB_URL}",
+    "user shop with s3cr and tls9, user shop with *** and ***",
+    "rejected two words, rejected ***",
+    "cannot parse kqhkiG9w0BAQEF, cannot parse ${CERTIFICATE}",
+    "a&b;c1 k-42 abc.def, *** *** ***",
+    "app.jar: port 8081 is in use, app.jar: port 8081 is in use"
+  })
+  void masksOnlySecrets(String line, String expected) {
+    assertThat(mask.maskLine(line)).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads and validates the configuration. */
+package io.raceproof.server.config;

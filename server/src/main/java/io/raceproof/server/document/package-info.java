@@ -1,0 +1,2 @@
+/** A document model with text, Markdown and HTML renderers. */
+package io.raceproof.server.document;

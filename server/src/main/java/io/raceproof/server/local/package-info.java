@@ -1,0 +1,2 @@
+/** Starts and stops a cluster on one machine. */
+package io.raceproof.server.local;

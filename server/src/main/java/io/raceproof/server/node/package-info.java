@@ -1,0 +1,2 @@
+/** Wires the roles of one node. */
+package io.raceproof.server.node;

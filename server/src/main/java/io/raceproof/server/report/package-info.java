@@ -1,0 +1,2 @@
+/** The content of finding and status reports. */
+package io.raceproof.server.report;

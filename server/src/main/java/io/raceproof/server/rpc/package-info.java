@@ -1,0 +1,2 @@
+/** HTTP clients for calls between nodes. */
+package io.raceproof.server.rpc;

@@ -1,0 +1,2 @@
+/** Tokens and TLS credentials. */
+package io.raceproof.server.security;

@@ -1,0 +1,71 @@
+package io.raceproof.stores.api;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** One kind of store or broker. Stateless and thread-safe; listed in {@link StoreDrivers}. */
+public interface StoreDriver {
+  Protocol getProtocol();
+
+  /** Returns the server that a command or delivery addressed. */
+  StoreAddress getAddress(Operation operation);
+
+  /** Starts an empty private server that stands in for {@code address}. */
+  PrivateStore startStore(StoreAddress address, StoreEnvironment environment) throws IOException;
+
+  /** Renders a command or delivery for a report, such as {@code GET stock:7}. */
+  String describeOperation(Event event);
+
+  /** Renders a command's result, in full. Equivalent results have equal text. */
+  String describeResult(Event command);
+
+  /** Whether the consumer of {@code delivery} receives what {@code publish} publishes. */
+  default boolean reachesConsumer(Event publish, Event delivery) {
+    return MessageLink.shareOrderingKey(publish.messages(), delivery.messages());
+  }
+
+  /** Returns the scheduled job that polled for {@code delivery}, unless a loop did. */
+  default Optional<String> findConsumerJob(Event delivery) {
+    return Optional.empty();
+  }
+
+  /** Whether the store sends {@code delivery} to every subscriber, without a poll. */
+  default boolean isBroadcast(Event delivery) {
+    return false;
+  }
+
+  /** Whether {@code publish} returns a message to the head of its queue. */
+  default boolean rewindsQueue(Event publish) {
+    return false;
+  }
+
+  /**
+   * Returns {@code delivery} as it would be in the partition of {@code earlier}, if publishers
+   * select partitions.
+   */
+  default Optional<Operation> moveBehind(Operation delivery, Operation earlier) {
+    return Optional.empty();
+  }
+
+  /** Returns the expiries that {@code commands}, in recorded order, show. */
+  default List<Expiry> findExpiries(List<Event> commands) {
+    return List.of();
+  }
+
+  /** Returns the {@code commands} that failed to take a lock which their task then never took. */
+  default List<Event> findAbandonedLockAttempts(List<Event> commands) {
+    return List.of();
+  }
+
+  /**
+   * Returns the ids that the store or a sequence gave to the records that {@code event} created.
+   */
+  default List<String> listAllocatedIds(Event event) {
+    return List.of();
+  }
+}

@@ -1,0 +1,16 @@
+package io.raceproof.stores.api;
+
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Resource;
+
+/**
+ * A command of a sandbox run whose result depended on state that the recording does not reveal.
+ *
+ * @param incidental whether the run is still one that production could perform: the result is the
+ *     by-product of a write to a key that is not yet created, or the recording made the same query
+ *     and its matches are in the seed
+ * @param reason a sentence for an inconclusive verdict
+ * @param remedy the action that would make the state known
+ */
+public record UnknownRead(
+    EventId command, Resource resource, boolean incidental, String reason, String remedy) {}

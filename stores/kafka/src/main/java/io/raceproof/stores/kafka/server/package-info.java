@@ -1,0 +1,2 @@
+/** The private Kafka server of a sandbox, and its initial state. */
+package io.raceproof.stores.kafka.server;

@@ -1,0 +1,66 @@
+package io.raceproof.stores.rabbitmq.server;
+
+import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.StoreAddress;
+import io.raceproof.stores.api.StoreDriver;
+import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.rabbitmq.model.RabbitOperation;
+import java.util.Set;
+
+/** Replays RabbitMQ operations. One {@link RabbitStore} stands in for all brokers. */
+public final class RabbitDriver implements StoreDriver {
+  private static final StoreAddress ADDRESS =
+      new StoreAddress(Protocol.RABBITMQ, "rabbitmq", 0, Set.of());
+
+  @Override
+  public Protocol getProtocol() {
+    return Protocol.RABBITMQ;
+  }
+
+  @Override
+  public StoreAddress getAddress(Operation operation) {
+    return ADDRESS;
+  }
+
+  @Override
+  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment) {
+    return new RabbitStore();
+  }
+
+  @Override
+  public boolean reachesConsumer(Event publish, Event delivery) {
+    return rewindsQueue(publish)
+        ? StoreDriver.super.reachesConsumer(publish, delivery)
+        : decodeEvent(publish).message().hashRoute() == decodeEvent(delivery).message().hashRoute();
+  }
+
+  @Override
+  public boolean rewindsQueue(Event publish) {
+    return decodeEvent(publish).type() == RabbitOperation.Type.REQUEUE;
+  }
+
+  @Override
+  public String describeOperation(Event event) {
+    RabbitOperation operation = decodeEvent(event);
+    String verb = event.kind() == EventKind.ENTRY ? "message from" : operation.type().name();
+    return verb
+        + " "
+        + event.operation().target()
+        + ": "
+        + DisplayText.escapeBytes(operation.message().body());
+  }
+
+  @Override
+  public String describeResult(Event command) {
+    return "";
+  }
+
+  private static RabbitOperation decodeEvent(Event event) {
+    return RabbitOperation.fromOperation(event.operation());
+  }
+}

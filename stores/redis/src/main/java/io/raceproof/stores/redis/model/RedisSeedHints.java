@@ -1,0 +1,46 @@
+package io.raceproof.stores.redis.model;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Operation;
+import java.util.List;
+
+/**
+ * The content of {@link Operation#seedHints()} for Redis, encoded as a RESP array that may gain
+ * elements at its end.
+ *
+ * @param hostName the DNS name by which the client addressed the server; empty if it used none
+ * @param scripts the bodies of the scripts that the request names by digest
+ * @param preImage the reply to {@link PreImageProbe}, or nil
+ * @param networkId tells apart the machines on which a loopback address was used; otherwise 0
+ */
+public record RedisSeedHints(
+    String hostName, List<Bytes> scripts, RedisValue preImage, int networkId) {
+  public static RedisSeedHints fromBytes(Bytes bytes) {
+    if (bytes.isEmpty()) {
+      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0);
+    }
+    List<RedisValue> parts = Resp.decodeValue(bytes).asList();
+    if (parts.size() < 4) {
+      throw new FormatException("expected 4 elements in Redis seed hints, found " + parts.size());
+    }
+    return new RedisSeedHints(
+        parts.get(0).asBytes().toUtf8(),
+        parts.get(1).flattenLeaves(),
+        parts.get(2),
+        (int) parts.get(3).asLong());
+  }
+
+  public Bytes toBytes() {
+    if (hostName.isEmpty() && scripts.isEmpty() && preImage.isNil() && networkId == 0) {
+      return Bytes.EMPTY;
+    }
+    return Resp.encodeValue(
+        new RedisValue.Array(
+            List.of(
+                new RedisValue.Text(Bytes.ofUtf8(hostName)),
+                RedisValue.ofTexts(scripts),
+                preImage,
+                new RedisValue.Int(networkId))));
+  }
+}

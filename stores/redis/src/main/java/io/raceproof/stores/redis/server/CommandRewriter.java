@@ -1,0 +1,188 @@
+package io.raceproof.stores.redis.server;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.RedisScripts;
+import io.raceproof.stores.redis.model.RedisValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes services' commands independent of real time, of credentials and of the production server's
+ * script cache. Thread-safe; each {@link Session} belongs to one connection's thread.
+ */
+final class CommandRewriter {
+  private static final String FROZEN_CLOCK = loadFrozenClock();
+
+  private final ScriptRegistry scripts;
+  private final RedisQueues queues;
+
+  /** The server's own choices in the recording: entry ids and script cache misses. */
+  private final Map<RedisCommand, Deque<RedisValue>> recordedChoices = new HashMap<>();
+
+  private volatile long frozenMillis = System.currentTimeMillis();
+
+  CommandRewriter(ScriptRegistry scripts, RedisQueues queues) {
+    this.scripts = scripts;
+    this.queues = queues;
+  }
+
+  synchronized void beginRun(List<RedisEvent> replayed) {
+    recordedChoices.clear();
+    for (RedisEvent event : replayed) {
+      event.forEachReply((command, reply) -> addChoice(command, reply));
+    }
+    replayed.stream().findFirst().ifPresent(this::freezeClock);
+  }
+
+  /** Makes the next command equal to {@code recorded} see its clock and get its choices. */
+  synchronized void expectCommand(RedisEvent recorded) {
+    recorded.forEachReply((command, reply) -> recordedChoices.remove(command));
+    recorded.forEachReply((command, reply) -> addChoice(command, reply));
+    freezeClock(recorded);
+  }
+
+  /** Returns the equivalent of {@code command} under the frozen clock. */
+  RedisCommand applyFrozenClock(RedisCommand command) {
+    return RedisCommand.of(
+        "EVAL",
+        wrapScript(Bytes.ofUtf8("return redis.pcall(unpack(ARGV))")),
+        0,
+        command.name(),
+        command.arguments());
+  }
+
+  Session openSession() {
+    return new Session();
+  }
+
+  private void freezeClock(RedisEvent event) {
+    frozenMillis = TimeUnit.MICROSECONDS.toMillis(event.event().position().startMicros());
+  }
+
+  private void addChoice(RedisCommand command, RedisValue reply) {
+    if (RedisScripts.isMissingScript(reply)
+        || (command.name().equals("XADD") && reply instanceof RedisValue.Text)) {
+      recordedChoices.computeIfAbsent(command, unused -> new ArrayDeque<>()).add(reply);
+    }
+  }
+
+  private synchronized @Nullable RedisValue takeChoice(RedisCommand command) {
+    Deque<RedisValue> choices = recordedChoices.get(command);
+    return choices == null ? null : choices.poll();
+  }
+
+  private Bytes wrapScript(Bytes body) {
+    String source = new String(body.unwrap(), StandardCharsets.ISO_8859_1);
+    int shebangLength = source.startsWith("#!") ? source.indexOf('\n') + 1 : 0;
+    String wrapped =
+        source.substring(0, shebangLength)
+            + "local frozen_millis = "
+            + frozenMillis
+            + "\n"
+            + FROZEN_CLOCK
+            + source.substring(shebangLength);
+    return Bytes.wrap(wrapped.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private RedisCommand resolveDigest(RedisCommand command) throws IOException {
+    RedisValue cacheMiss = takeChoice(command);
+    if (cacheMiss != null) {
+      return LuaReplies.createReply(cacheMiss);
+    }
+    Bytes body = scripts.findBody(command.getArgument(0));
+    return body == null
+        ? command
+        : RedisCommand.of(
+            command.name().replace("SHA", ""), wrapScript(body), command.getArgumentsFrom(1));
+  }
+
+  private RedisCommand answerScriptExists(RedisCommand command) throws IOException {
+    List<RedisValue> flags = new ArrayList<>();
+    for (Bytes digest : command.getArgumentsFrom(1)) {
+      flags.add(new RedisValue.Int(scripts.findBody(digest) == null ? 0 : 1));
+    }
+    return LuaReplies.createReply(new RedisValue.Array(flags));
+  }
+
+  private RedisCommand preferRecordedId(RedisCommand command) {
+    RedisValue id = takeChoice(command);
+    int idIndex = command.findKeyword("*", 1);
+    return id != null && idIndex >= 0 && !command.arguments().contains(id.asBytes())
+        ? command.withArgument(idIndex, Bytes.ofUtf8("*" + id.asBytes()))
+        : command;
+  }
+
+  private static RedisCommand removeCredentials(RedisCommand hello) {
+    int index = hello.findKeyword("AUTH", 1);
+    return index < 0
+        ? hello
+        : RedisCommand.of(
+            "HELLO", hello.arguments().subList(0, index), hello.getArgumentsFrom(index + 3));
+  }
+
+  private static String loadFrozenClock() {
+    try (InputStream input =
+        Objects.requireNonNull(CommandRewriter.class.getResourceAsStream("frozen-clock.lua"))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The state of one connection. */
+  final class Session {
+    private int database;
+    private boolean resp3;
+
+    RedisCommand rewriteCommand(RedisCommand command) throws IOException {
+      int bodyIndex = RedisScripts.findBodyIndex(command);
+      if (bodyIndex >= 0) {
+        scripts.addBody(command.getArgument(bodyIndex));
+      } else if (command.name().equals("SELECT")) {
+        database = (int) command.getLong(0);
+      } else if (command.name().equals("HELLO") && !command.arguments().isEmpty()) {
+        resp3 = command.isKeyword(0, "3");
+      }
+      RedisPoll poll = RedisPoll.parseCommand(command);
+      if (poll != null) {
+        return queues.rewritePoll(database, poll, resp3);
+      }
+      return switch (command.name()) {
+        case "AUTH" -> LuaReplies.OK;
+        case "HELLO" -> removeCredentials(command);
+        case "EVAL", "EVAL_RO" -> command.withArgument(0, wrapScript(command.getArgument(0)));
+        case "EVALSHA", "EVALSHA_RO" -> resolveDigest(command);
+        case "SCRIPT" -> command.isKeyword(0, "EXISTS") ? answerScriptExists(command) : command;
+        case "XADD" -> applyFrozenClock(preferRecordedId(command));
+        case "SET" -> command.arguments().size() > 2 ? applyFrozenClock(command) : command;
+        case "SETEX",
+            "PSETEX",
+            "GETEX",
+            "EXPIRE",
+            "PEXPIRE",
+            "EXPIREAT",
+            "PEXPIREAT",
+            "TTL",
+            "PTTL",
+            "EXPIRETIME",
+            "PEXPIRETIME",
+            "TIME" ->
+            applyFrozenClock(command);
+        default -> command;
+      };
+    }
+  }
+}

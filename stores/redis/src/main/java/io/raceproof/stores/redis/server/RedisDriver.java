@@ -1,0 +1,121 @@
+package io.raceproof.stores.redis.server;
+
+import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.stores.api.Expiry;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.StoreAddress;
+import io.raceproof.stores.api.StoreDriver;
+import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.redis.model.KeyType;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisDelivery;
+import io.raceproof.stores.redis.model.RedisIdentity;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
+import io.raceproof.stores.redis.model.RedisSeedHints;
+import io.raceproof.stores.redis.model.RedisText;
+import io.raceproof.stores.redis.model.Resp;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Replays Redis commands against a private Redis or Valkey server. */
+public final class RedisDriver implements StoreDriver {
+  @Override
+  public Protocol getProtocol() {
+    return Protocol.REDIS;
+  }
+
+  @Override
+  public StoreAddress getAddress(Operation operation) {
+    RedisIdentity identity = RedisIdentity.valueOf(operation.target());
+    String hostName = RedisSeedHints.fromBytes(operation.seedHints()).hostName();
+    return StoreAddress.of(Protocol.REDIS, identity.host(), identity.port(), hostName);
+  }
+
+  @Override
+  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment)
+      throws IOException {
+    RedisServer server = RedisServer.start(environment.dataDirectory());
+    try {
+      return new RedisStore(address, server, new ScriptRegistry(environment.catalog().values()));
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String describeOperation(Event event) {
+    if (event.kind() == EventKind.ENTRY) {
+      RedisDelivery delivery = RedisDelivery.fromBytes(event.operation().request());
+      return delivery.getMessages().stream()
+          .map(message -> describeMessage(message, delivery.poll().keyType()))
+          .collect(Collectors.joining("; "));
+    }
+    RedisRequest request = RedisRequest.fromBytes(event.operation().request());
+    String commands =
+        request.commands().stream()
+            .map(RedisDriver::describeCommand)
+            .collect(Collectors.joining("; "));
+    return request.transaction() ? "MULTI; " + commands + "; EXEC" : commands;
+  }
+
+  @Override
+  public String describeResult(Event command) {
+    Operation operation = command.operation();
+    if (operation.completion() != Completion.REPLIED) {
+      return "(" + operation.completion().name().toLowerCase(Locale.ROOT) + ")";
+    }
+    return operation.response().isEmpty()
+        ? ""
+        : RedisText.describeValue(Resp.decodeValue(operation.response()));
+  }
+
+  @Override
+  public List<Expiry> findExpiries(List<Event> commands) {
+    return ExpiryFinder.findExpiries(RedisEvent.decodeCommands(commands));
+  }
+
+  @Override
+  public List<Event> findAbandonedLockAttempts(List<Event> commands) {
+    return new RedissonLocks(RedisEvent.decodeCommands(commands)).listAbandonedAttempts();
+  }
+
+  @Override
+  public Optional<String> findConsumerJob(Event delivery) {
+    return Optional.of(RedisDelivery.fromBytes(delivery.operation().request()).jobName())
+        .filter(name -> !name.isEmpty());
+  }
+
+  @Override
+  public boolean isBroadcast(Event delivery) {
+    return RedisDelivery.fromBytes(delivery.operation().request()).isPushed();
+  }
+
+  private static String describeCommand(RedisCommand command) {
+    int bodyIndex = RedisScripts.findBodyIndex(command);
+    if (bodyIndex < 0) {
+      return command.toString();
+    }
+    String body = command.getArgument(bodyIndex).toUtf8().strip().replaceAll("\\s+", " ");
+    return command.withArgument(bodyIndex, Bytes.ofUtf8('"' + body + '"')).toString();
+  }
+
+  private static String describeMessage(RedisPoll.Message message, KeyType keyType) {
+    String content =
+        keyType == KeyType.STREAM
+            ? RedisText.describeValue(Resp.decodeValue(message.detail()))
+            : DisplayText.escapeBytes(message.identity());
+    return "message from " + DisplayText.escapeBytes(message.key()) + ": " + content;
+  }
+}

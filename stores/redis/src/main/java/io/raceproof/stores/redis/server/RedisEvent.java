@@ -1,0 +1,85 @@
+package io.raceproof.stores.redis.server;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.PreImageProbe;
+import io.raceproof.stores.redis.model.RedisClassifier;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisIdentity;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisSeedHints;
+import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.stores.redis.model.Resp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded command event.
+ *
+ * @param reply null if none arrived
+ */
+record RedisEvent(
+    Event event,
+    int database,
+    RedisRequest request,
+    @Nullable RedisValue reply,
+    RedisSeedHints hints) {
+  static List<RedisEvent> decodeCommands(List<Event> events) {
+    return events.stream()
+        .filter(event -> event.kind() == EventKind.COMMAND)
+        .map(RedisEvent::decodeCommand)
+        .toList();
+  }
+
+  static RedisEvent decodeCommand(Event event) {
+    Operation operation = event.operation();
+    return new RedisEvent(
+        event,
+        RedisIdentity.valueOf(operation.target()).database(),
+        RedisRequest.fromBytes(operation.request()),
+        operation.completion() == Completion.REPLIED
+            ? Resp.decodeValue(operation.response())
+            : null,
+        RedisSeedHints.fromBytes(operation.seedHints()));
+  }
+
+  List<KeyEffect> findEffects() {
+    return RedisClassifier.findEffects(request, reply);
+  }
+
+  List<KeyEffect> findEffectsWithPreImage() {
+    List<KeyEffect> effects = new ArrayList<>(PreImageProbe.parseReply(hints.preImage()));
+    effects.addAll(findEffects());
+    return effects;
+  }
+
+  /** Passes each command that the server executed, with its own reply. */
+  void forEachReply(BiConsumer<RedisCommand, RedisValue> action) {
+    if (reply != null && !request.transaction()) {
+      action.accept(request.commands().get(0), reply);
+    } else if (reply instanceof RedisValue.Array replies) {
+      for (int index = 0; index < request.commands().size(); index++) {
+        action.accept(request.commands().get(index), replies.elements().get(index));
+      }
+    }
+  }
+
+  DatabaseKey qualifyKey(Bytes name) {
+    return new DatabaseKey(database, name);
+  }
+
+  Resource getResource(Bytes name) {
+    return RedisClassifier.createResource(event.operation().target(), name);
+  }
+
+  long getTraceId() {
+    return event.position().traceId();
+  }
+}

@@ -1,0 +1,296 @@
+package io.raceproof.stores.redis.server;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreAddress;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.redis.model.KeyType;
+import io.raceproof.stores.redis.model.RedisClassifier;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisDelivery;
+import io.raceproof.stores.redis.model.RedisIdentity;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.stores.redis.model.RedissonCommands;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One private Redis server and the proxy in front of it. */
+final class RedisStore implements PrivateStore {
+  private final StoreAddress address;
+  private final RedisServer server;
+  private final ScriptRegistry scripts;
+  private final RedisQueues queues;
+  private final CommandRewriter rewriter;
+  private final RedisProxy proxy;
+  private List<RedisEvent> replayedCommands = List.of();
+  private RedissonLocks locks = new RedissonLocks(List.of());
+
+  RedisStore(StoreAddress address, RedisServer server, ScriptRegistry scripts) throws IOException {
+    this.address = address;
+    this.server = server;
+    this.scripts = scripts;
+    queues = new RedisQueues(server);
+    rewriter = new CommandRewriter(scripts, queues);
+    proxy = new RedisProxy(server, rewriter);
+  }
+
+  @Override
+  public int getPort() {
+    return proxy.getPort();
+  }
+
+  @Override
+  public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+    List<RedisEvent> selected = new ArrayList<>();
+    List<RedisEvent> others = new ArrayList<>();
+    for (RedisEvent command : RedisEvent.decodeCommands(events)) {
+      command.hints().scripts().forEach(scripts::addBody);
+      (replayed.test(command.event()) ? selected : others).add(command);
+    }
+    Map<DatabaseKey, KeyImage> images = SeedDerivation.deriveImages(selected, others);
+    return new Seed() {
+      @Override
+      public void resetStores() throws IOException {
+        loadSeed(images, selected);
+      }
+
+      @Override
+      public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+        return new UnknownReadFinder(images, selected)
+            .findUnknownReads(RedisEvent.decodeCommands(runEvents));
+      }
+    };
+  }
+
+  private void loadSeed(Map<DatabaseKey, KeyImage> images, List<RedisEvent> replayed)
+      throws IOException {
+    replayedCommands = replayed;
+    locks = new RedissonLocks(replayed);
+    rewriter.beginRun(replayed);
+    server.executeCommand(0, RedisCommand.of("FLUSHALL"));
+    server.executeCommand(0, RedisCommand.of("SCRIPT", "FLUSH"));
+    Map<DatabaseKey, KeyContent> contents = new HashMap<>();
+    for (Map.Entry<DatabaseKey, KeyImage> entry : images.entrySet()) {
+      KeyContent content = entry.getValue().applyTo(KeyContent.ABSENT);
+      content.writeTo(server, entry.getKey());
+      applyTtl(entry.getKey(), entry.getValue());
+      contents.put(entry.getKey(), content);
+    }
+    queues.beginRun(contents);
+  }
+
+  @Override
+  public void restoreObservedValues(Event recordedCommand) throws IOException {
+    RedisEvent command = RedisEvent.decodeCommand(recordedCommand);
+    rewriter.expectCommand(command);
+    Map<DatabaseKey, KeyImage> images =
+        SeedDerivation.deriveImages(listGuardedCommands(command), List.of());
+    images.keySet().removeAll(locks.restoreAvailability(server, command));
+    for (Map.Entry<DatabaseKey, KeyImage> entry : images.entrySet()) {
+      KeyContent current = KeyContent.readFrom(server, entry.getKey());
+      KeyContent restored = entry.getValue().applyTo(current);
+      if (!restored.elements().equals(current.elements())) {
+        replaceContent(entry.getKey(), restored);
+      }
+      if (!isWatched(entry.getKey(), command)) {
+        applyTtl(entry.getKey(), entry.getValue());
+      }
+    }
+    if (command.reply() == RedisValue.Nil.INSTANCE) {
+      // Rewriting a watched key aborts the transaction, as another client did in the recording.
+      for (Bytes name : command.request().watchedKeys()) {
+        replaceContent(
+            command.qualifyKey(name), KeyContent.readFrom(server, command.qualifyKey(name)));
+      }
+    }
+  }
+
+  /**
+   * Returns {@code command} and, for a WATCH, its task's commands through the transaction. Their
+   * values must be written beforehand, since a later write would abort the transaction.
+   */
+  private List<RedisEvent> listGuardedCommands(RedisEvent command) {
+    boolean watch =
+        !command.request().transaction()
+            && command.request().commands().get(0).name().equals("WATCH");
+    return watch ? listThroughTransaction(command) : List.of(command);
+  }
+
+  private boolean isWatched(DatabaseKey key, RedisEvent command) {
+    return listGuardedCommands(command).size() == 1
+        && listThroughTransaction(command).stream()
+            .anyMatch(next -> next.request().watchedKeys().contains(key.name()));
+  }
+
+  private List<RedisEvent> listThroughTransaction(RedisEvent first) {
+    List<RedisEvent> commands = new ArrayList<>(List.of(first));
+    for (RedisEvent next : replayedCommands) {
+      boolean follows =
+          next.getTraceId() == first.getTraceId()
+              && first.event().position().label().precedes(next.event().position().label());
+      if (follows && !commands.get(commands.size() - 1).request().transaction()) {
+        commands.add(next);
+      }
+    }
+    return commands;
+  }
+
+  /** Keeps the time to live. Counts as a modification for WATCH even if the key stays absent. */
+  private void replaceContent(DatabaseKey key, KeyContent content) throws IOException {
+    long realTtlMillis = server.executeOnKey("PTTL", key).asLong();
+    server.executeOnKey("SET", key, Placeholders.VALUE);
+    server.executeOnKey("DEL", key);
+    content.writeTo(server, key);
+    if (realTtlMillis > 0) {
+      server.executeOnKey("PEXPIRE", key, realTtlMillis);
+    }
+  }
+
+  private void applyTtl(DatabaseKey key, KeyImage image) throws IOException {
+    OptionalLong ttl = image.getTtlMillis();
+    if (ttl.isPresent() && ttl.getAsLong() < 0) {
+      server.executeOnKey("PERSIST", key);
+    } else if (ttl.isPresent()) {
+      server.executeCommand(
+          key.database(),
+          rewriter.applyFrozenClock(
+              RedisCommand.of("PEXPIRE", key.name(), Math.max(1, ttl.getAsLong()))));
+    }
+  }
+
+  @Override
+  public List<StoreState.Entry> snapshotEntries() throws IOException {
+    List<StoreState.Entry> entries = new ArrayList<>();
+    for (DatabaseKey key : server.listKeys()) {
+      StoredValue value = KeyContent.readFrom(server, key).toStoredValue();
+      if (!value.elements().isEmpty() && !RedissonCommands.isAuxiliaryKey(key.name().toUtf8())) {
+        entries.add(
+            new StoreState.Entry(
+                getResource(key), locks.maskHolder(key, value), readFrozenTtl(key)));
+      }
+    }
+    return entries;
+  }
+
+  @Override
+  public void replaceEntry(StoreState.Entry entry) throws IOException {
+    for (DatabaseKey key : server.listKeys()) {
+      if (getResource(key).equals(entry.key())) {
+        replaceContent(
+            key, new KeyContent(KeyContent.readFrom(server, key).type(), entry.value().elements()));
+      }
+    }
+  }
+
+  private long readFrozenTtl(DatabaseKey key) throws IOException {
+    return server.executeOnKey("PTTL", key).asLong() <= 0
+        ? 0
+        : Math.max(
+            1,
+            server
+                .executeCommand(
+                    key.database(), rewriter.applyFrozenClock(RedisCommand.of("PTTL", key.name())))
+                .asLong());
+  }
+
+  @Override
+  public boolean fireExpiry(Resource resource) throws IOException {
+    for (DatabaseKey key : server.listKeys()) {
+      if (getResource(key).equals(resource.withoutField())
+          && server.executeOnKey("PTTL", key).asLong() > 0) {
+        return server.executeOnKey("DEL", key).asLong() == 1;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean canProceed(Operation command) throws IOException {
+    RedisRequest request = RedisRequest.fromBytes(command.request());
+    RedisPoll poll =
+        request.transaction() ? null : RedisPoll.parseCommand(request.commands().get(0));
+    return poll == null || queues.canProceed(getDatabase(command), poll);
+  }
+
+  @Override
+  public boolean canReceive(Operation poll, Event recordedDelivery) {
+    Operation recorded = recordedDelivery.operation();
+    if (recorded.protocol() != Protocol.REDIS || !recorded.target().equals(poll.target())) {
+      return false;
+    }
+    RedisPoll parsed = parsePoll(poll);
+    RedisDelivery delivery = RedisDelivery.fromBytes(recorded.request());
+    RedisCommand command = parsed.command();
+    RedisCommand original = delivery.poll().command();
+    boolean sameReader =
+        parsed.keyType() != KeyType.STREAM
+            ? parsed.keyType() == delivery.poll().keyType()
+            : command.name().equals(original.name())
+                && (command.name().equals("XREAD")
+                    || (command.getArgument(1).equals(original.getArgument(1))
+                        && command.hasKeyword(">", 0) == original.hasKeyword(">", 0)));
+    return sameReader
+        && delivery.getMessages().stream()
+            .allMatch(message -> parsed.keys().contains(message.key()));
+  }
+
+  @Override
+  public boolean hasMessage(Operation poll, String consumerId) throws IOException {
+    return queues.hasMessage(getDatabase(poll), parsePoll(poll), consumerId);
+  }
+
+  @Override
+  public void preparePoll(Operation poll, String consumerId, @Nullable Event recordedDelivery)
+      throws IOException {
+    queues.preparePoll(
+        getDatabase(poll),
+        parsePoll(poll),
+        consumerId,
+        recordedDelivery == null
+            ? null
+            : RedisDelivery.fromBytes(recordedDelivery.operation().request()));
+  }
+
+  @Override
+  public void repeatBroadcast(Event delivery) throws IOException {
+    for (RedisPoll.Message message :
+        RedisDelivery.fromBytes(delivery.operation().request()).getMessages()) {
+      server.executeCommand(0, RedisCommand.of("PUBLISH", message.key(), message.identity()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (server) {
+      proxy.close();
+    }
+  }
+
+  private Resource getResource(DatabaseKey key) {
+    return RedisClassifier.createResource(
+        new RedisIdentity(address.host(), address.port(), key.database()).toString(), key.name());
+  }
+
+  private static RedisPoll parsePoll(Operation poll) {
+    return RedisPoll.of(RedisRequest.fromBytes(poll.request()).commands().get(0));
+  }
+
+  private static int getDatabase(Operation operation) {
+    return RedisIdentity.valueOf(operation.target()).database();
+  }
+}

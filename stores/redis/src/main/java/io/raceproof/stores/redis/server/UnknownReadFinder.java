@@ -1,0 +1,137 @@
+package io.raceproof.stores.redis.server;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.redis.model.CommandTable;
+import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
+import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.stores.redis.model.Resp;
+import io.raceproof.stores.redis.server.KeyKnowledge.Dependence;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks the commands of one run against what their seed knows. Used once. */
+final class UnknownReadFinder {
+  private static final String WAIT_FOR_WITNESS =
+      "wait for an occurrence whose recording reveals this value";
+
+  private final Map<DatabaseKey, KeyImage> images;
+  private final Map<RedisRequest, List<RedisEvent>> recordedByRequest;
+  private final Map<DatabaseKey, KeyKnowledge> knowledge = new HashMap<>();
+  private final Map<String, UnknownRead> missingScripts = new LinkedHashMap<>();
+  private final Set<UnknownRead> reads = new LinkedHashSet<>();
+
+  UnknownReadFinder(Map<DatabaseKey, KeyImage> images, List<RedisEvent> recorded) {
+    this.images = images;
+    recordedByRequest = recorded.stream().collect(Collectors.groupingBy(RedisEvent::request));
+  }
+
+  List<UnknownRead> findUnknownReads(List<RedisEvent> run) {
+    for (RedisEvent event : run) {
+      event.forEachReply((command, reply) -> checkReply(event, command, reply));
+      event.findEffects().forEach(effect -> checkEffect(event, effect));
+    }
+    reads.addAll(missingScripts.values());
+    if (!run.isEmpty()
+        && recordedByRequest.values().stream()
+                .flatMap(List::stream)
+                .map(event -> event.hints().networkId())
+                .distinct()
+                .count()
+            > 1) {
+      reads.add(
+          new UnknownRead(
+              run.get(0).event().getId(),
+              run.get(0).getResource(Bytes.EMPTY),
+              false,
+              "the requests reached Redis over loopback on different machines, so they may not share a server",
+              "if they share one, address it by an IP address that is not loopback"));
+    }
+    return List.copyOf(reads);
+  }
+
+  private void checkEffect(RedisEvent event, KeyEffect effect) {
+    KeyKnowledge known = getKnowledge(event, effect.key());
+    if (effect instanceof KeyEffect.Rename rename) {
+      knowledge.put(event.qualifyKey(rename.key()), KeyKnowledge.ofAbsentKey());
+      knowledge.put(event.qualifyKey(rename.destination()), known);
+      return;
+    }
+    List<KeyEffect> recorded =
+        recordedByRequest.getOrDefault(event.request(), List.of()).stream()
+            .flatMap(original -> original.findEffectsWithPreImage().stream())
+            .filter(original -> original.key().equals(effect.key()))
+            .toList();
+    Dependence dependence = known.applyEffect(effect, recorded);
+    if (dependence != Dependence.NONE) {
+      addUnknownValue(event, effect.key(), dependence == Dependence.INCIDENTAL);
+    }
+  }
+
+  private void checkReply(RedisEvent event, RedisCommand command, RedisValue reply) {
+    List<Bytes> keys = CommandTable.findKeys(command);
+    Resource resource = event.getResource(keys.isEmpty() ? Bytes.EMPTY : keys.get(0));
+    String digest =
+        RedisScripts.findBodyIndex(command) == 0
+            ? RedisScripts.computeDigest(command.getArgument(0))
+            : RedisScripts.findDigest(command);
+    if (digest != null && RedisScripts.isMissingScript(reply)) {
+      missingScripts.put(
+          digest,
+          new UnknownRead(
+              event.event().getId(),
+              resource,
+              false,
+              "the body of Lua script " + digest + " was not recorded",
+              "save the script as a .lua file under the service's working directory"));
+      return;
+    }
+    missingScripts.remove(digest);
+    boolean listsKeys = command.name().equals("KEYS") || command.name().equals("SCAN");
+    if (!CommandTable.isInterpreted(command.name())
+        || (listsKeys && !recordedByRequest.containsKey(event.request()))) {
+      reads.add(
+          new UnknownRead(
+              event.event().getId(),
+              resource,
+              false,
+              "the state that the Redis command " + command.name() + " depends on cannot be seeded",
+              "use a command that docs/redis.md lists as supported"));
+    } else if (reply instanceof RedisValue.ErrorReply
+        || Placeholders.occursIn(Resp.encodeValue(reply))) {
+      keys.stream()
+          .filter(key -> !getKnowledge(event, key).isExact())
+          .limit(command.name().startsWith("RENAME") ? 0 : keys.size())
+          .forEach(key -> addUnknownValue(event, key, false));
+    }
+  }
+
+  private void addUnknownValue(RedisEvent event, Bytes key, boolean incidental) {
+    Resource resource = event.getResource(key);
+    reads.add(
+        new UnknownRead(
+            event.event().getId(),
+            resource,
+            incidental,
+            event.event().site().service()
+                + " read a part of "
+                + resource.key()
+                + " that the recording does not reveal",
+            WAIT_FOR_WITNESS));
+  }
+
+  private KeyKnowledge getKnowledge(RedisEvent event, Bytes key) {
+    return knowledge.computeIfAbsent(
+        event.qualifyKey(key),
+        qualified -> new KeyKnowledge(images.getOrDefault(qualified, new KeyImage())));
+  }
+}

@@ -1,0 +1,311 @@
+package io.raceproof.stores.redis.server;
+
+import static io.raceproof.stores.redis.server.RecordingClient.createPendingOperation;
+import static io.raceproof.stores.redis.server.RecordingClient.parseCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedisStoreTest {
+  private static final String UNLOCK =
+      "if redis.call('GET', KEYS[1]) == ARGV[1] then return redis.call('DEL', KEYS[1]) end return 0";
+  private static final Resource LOCK = new Resource(RecordingClient.STORE, "lock", "");
+
+  @TempDir Path directory;
+  private StoreSet stores;
+  private PrivateStore store;
+  private RecordingClient client;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    String classPath =
+        Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI()).toString();
+    ServiceEntry service =
+        new ServiceEntry(
+            List.of("java", "-cp", classPath, "Shop"),
+            Map.of(),
+            directory.toString(),
+            null,
+            null,
+            Duration.ZERO,
+            Map.of());
+    stores = new StoreSet(new StoreEnvironment(directory, Map.of("shop", service)));
+    client = new RecordingClient(stores);
+    store = stores.getStore(createPendingOperation("PING"));
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    client.close();
+    stores.close();
+  }
+
+  @Test
+  void forwardsValuesLargerThanTheSocketBuffers() throws IOException {
+    String value = "0123456789abcdef".repeat(1 << 19);
+
+    client.sendCommand(RedisCommand.of("SET", "document", value));
+
+    assertThat(
+            client.sendCommand(RedisCommand.of("GET", "document")).asBytes().toUtf8().equals(value))
+        .isTrue();
+  }
+
+  @Test
+  void acceptsAnyCredentialsAndSnapshotsEachDatabase() throws IOException {
+    assertThat(client.sendCommand("AUTH secret")).isEqualTo("OK");
+    assertThat(client.sendCommand("HELLO 3 AUTH shop secret SETNAME pool")).contains("proto, 3");
+    client.sendCommand("SELECT 3");
+    client.sendCommand("XADD events * status paid");
+    assertThat(stores.snapshotState().entries())
+        .singleElement()
+        .satisfies(
+            entry -> {
+              assertThat(entry.key())
+                  .isEqualTo(new Resource("redis://10.0.0.5:6379/3", "events", ""));
+              assertThat(DisplayText.describeValue(entry.value()))
+                  .isEqualTo("[{\"status\":\"paid\"}]");
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET lock a PX 1",
+        "PSETEX lock 1 a",
+        "PEXPIRE lock 1",
+        "EXPIREAT lock 5",
+        "EVAL redis.call('pexpire',KEYS[1],1) 1 lock"
+      })
+  void keyExpiresOnlyWhenFired(String command) throws Exception {
+    client.sendCommand("SET lock a");
+    assertThat(stores.fireExpiry(LOCK)).isFalse();
+    client.sendCommand(command);
+    Thread.sleep(20);
+    assertThat(client.sendCommand("PTTL lock")).isEqualTo("1");
+    assertThat(stores.fireExpiry(LOCK)).isTrue();
+    assertThat(client.sendCommand("GET lock")).isEqualTo("(nil)");
+  }
+
+  @Test
+  void findsOnlyTheLeaseThatElapsed() throws IOException {
+    client.recordCommand("SET lock a NX PX 50");
+    client.recordCommand("DEL lock");
+    client.advanceClock(Duration.ofMillis(60));
+    Event holder = client.recordCommand("SET lock b NX PX 50");
+    client.advanceClock(Duration.ofMillis(60));
+    stores.fireExpiry(LOCK);
+    client.switchTrace(2);
+    Event successor = client.recordCommand("SET lock c NX PX 50");
+    assertThat(StoreSet.findExpiries(client.takeTraces()))
+        .singleElement()
+        .satisfies(
+            expiry -> {
+              assertThat(expiry.setBy()).isEqualTo(holder.getId());
+              assertThat(expiry.observedBy()).isEqualTo(successor.getId());
+            });
+  }
+
+  @Test
+  void findsNoExpiryOfALeaseThatIsStillHeld() throws IOException {
+    client.recordCommand("SET lock a NX PX 50");
+    client.advanceClock(Duration.ofSeconds(1));
+    client.recordCommand("SET lock b NX PX 50");
+    assertThat(StoreSet.findExpiries(client.takeTraces())).isEmpty();
+  }
+
+  @Test
+  void seedsASpinLockAsFreeAndKnowsItsScriptedRelease() throws IOException {
+    RedisRequest unlock = RedisRequest.of(RedisCommand.of("EVAL", UNLOCK, 1, "lock", "a"));
+    client.sendCommand("SET lock other");
+    client.recordCommand("SET lock a NX");
+    client.sendCommand("DEL lock");
+    client.recordCommand("SET lock a NX");
+    client.recordRequest(unlock, false);
+    Seed seed = resetToRecording();
+    client.recordCommand("SET lock a NX");
+    assertThat(new RedisDriver().describeResult(client.recordRequest(unlock, false)))
+        .isEqualTo("1");
+    assertThat(seed.findUnknownReads(client.takeEvents())).isEmpty();
+  }
+
+  @Test
+  void seedsTheValueThatTheLaterRequestRead() throws IOException {
+    client.sendCommand("SET stock 2");
+    client.recordCommand("GET stock");
+    client.sendCommand("DECR stock");
+    client.switchTrace(2);
+    client.recordCommand("GET stock");
+    client.recordCommand("DECR stock");
+    resetToRecording();
+    assertThat(client.sendCommand("GET stock")).isEqualTo("1");
+  }
+
+  @Test
+  void otherTracesSupplyKeysAndUnrecordedKeysAreUnknown() throws IOException {
+    client.sendCommand("MSET limit 500 discount 10");
+    client.recordCommand("GET limit");
+    Seed seed = stores.deriveSeed(client.takeTraces(), event -> false);
+    seed.resetStores();
+    assertThat(new RedisDriver().describeResult(client.recordCommand("GET limit")))
+        .isEqualTo("500");
+    client.recordCommand("GET discount");
+    client.recordCommand("INCR refusals");
+    assertThat(seed.findUnknownReads(client.takeEvents()))
+        .map(read -> read.resource().key() + " " + read.incidental())
+        .containsExactly("discount false", "refusals true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredValuesRepeatATransactionsOutcome(boolean aborted) throws IOException {
+    client.sendCommand("SET stock 9");
+    client.recordCommand("GET stock");
+    client.sendCommand("SET stock 4");
+    client.recordCommand("WATCH stock");
+    client.recordCommand("GET stock");
+    client.sendCommand(aborted ? "DECR stock" : "PING");
+    client.recordRequest(
+        new RedisRequest(
+            List.of(parseCommand("SET stock 3")), true, List.of(Bytes.ofUtf8("stock"))),
+        false);
+    List<Trace> traces = client.takeTraces();
+    stores.deriveSeed(traces, event -> true).resetStores();
+    for (Event recorded : traces.get(0).events()) {
+      store.restoreObservedValues(recorded);
+      assertThat(
+              client
+                  .recordRequest(RedisRequest.fromBytes(recorded.operation().request()), false)
+                  .operation())
+          .isEqualTo(recorded.operation());
+    }
+  }
+
+  @Test
+  void loopbackServersOfDifferentMachinesAreNotOneStore() throws IOException {
+    for (int networkId : List.of(1, 2)) {
+      client.switchNetwork(networkId);
+      client.recordCommand("GET stock");
+    }
+    Seed seed = resetToRecording();
+    client.recordCommand("GET stock");
+    assertThat(seed.findUnknownReads(client.takeEvents()))
+        .map(UnknownRead::reason)
+        .singleElement()
+        .asString()
+        .contains("different machines");
+  }
+
+  @Test
+  void findsScriptsThatAnotherProcessLoaded() throws IOException {
+    Files.writeString(directory.resolve("answer.lua"), "return 42\n");
+    Seed seed = resetToRecording();
+    assertThat(
+            client.sendCommand(
+                "EVALSHA " + RedisScripts.computeDigest(Bytes.ofUtf8("return 42")) + " 0"))
+        .isEqualTo("42");
+    assertThat(
+            client.sendCommand(
+                "EVALSHA " + RedisScripts.computeDigest(Bytes.ofUtf8(UNLOCK)) + " 1 lock a"))
+        .isEqualTo("0");
+    client.recordCommand("EVALSHA " + "f".repeat(40) + " 0");
+    assertThat(seed.findUnknownReads(client.takeEvents()))
+        .map(UnknownRead::reason)
+        .singleElement()
+        .asString()
+        .contains("Lua script fff");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BLPOP orders 0", "BRPOP orders 0", "BLMOVE orders active LEFT RIGHT 0"})
+  void listConsumerSkipsTheBacklog(String pollLine) throws IOException {
+    client.sendCommand("RPUSH orders old old old");
+    Event delivery = client.recordDelivery(pollLine);
+    client.recordCommand("RPUSH orders new");
+    resetToRecording();
+    Operation poll = createPendingOperation(pollLine);
+    assertThat(store.hasMessage(poll, "consumer")).isFalse();
+    assertThat(client.sendCommand("RPUSH orders new")).isEqualTo("3");
+    assertThat(store.canReceive(poll, delivery)).isTrue();
+    assertThat(store.canReceive(createPendingOperation("LPOP refunds"), delivery)).isFalse();
+    store.preparePoll(poll, "consumer", delivery);
+    assertThat(client.sendCommand(pollLine)).contains("old");
+    assertThat(store.hasMessage(poll, "consumer")).isTrue();
+    store.preparePoll(poll, "consumer", null);
+    assertThat(client.sendCommand(pollLine)).contains("new");
+    assertThat(store.canProceed(poll)).isFalse();
+    assertThat(client.sendCommand(pollLine)).isEqualTo("(nil)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "XREAD BLOCK 0 STREAMS events $",
+        "XREAD COUNT 5 STREAMS events 9999999999999-0",
+        "XREADGROUP GROUP workers one BLOCK 0 STREAMS events >"
+      })
+  void streamConsumerReceivesEachEntryOnceInEveryRun(String pollLine) throws IOException {
+    Seed seed = resetToRecording();
+    Operation poll = createPendingOperation(pollLine);
+    for (String protocolVersion : List.of("2", "3")) {
+      client.sendCommand("HELLO " + protocolVersion);
+      seed.resetStores();
+      assertThat(store.hasMessage(poll, "consumer")).isFalse();
+      String entryId = client.sendCommand("XADD events * status paid");
+      assertThat(store.hasMessage(poll, "consumer")).isTrue();
+      store.preparePoll(poll, "consumer", null);
+      assertThat(client.sendCommand(pollLine))
+          .contains(entryId)
+          .isEqualTo(client.sendCommand("XREAD STREAMS events 0"));
+      assertThat(store.hasMessage(poll, "consumer")).isFalse();
+      store.preparePoll(poll, "consumer", null);
+      assertThat(client.sendCommand(pollLine)).isEqualTo("(nil)");
+    }
+  }
+
+  @Test
+  void streamEntriesKeepTheirRecordedIds() throws IOException {
+    String pollLine = "XREADGROUP GROUP workers one COUNT 10 STREAMS events >";
+    client.sendCommand("XGROUP CREATE events workers $ MKSTREAM");
+    client.sendCommand("XADD events 7-7 status created");
+    client.recordCommand("XADD events * status paid");
+    Event delivery = client.recordDelivery(pollLine);
+    resetToRecording();
+    store.preparePoll(createPendingOperation(pollLine), "consumer", delivery);
+    assertThat(client.sendCommand(pollLine))
+        .isEqualTo("[[events, [[7-7, [status, created]], [7-8, [status, paid]]]]]");
+    assertThat(client.sendCommand("XADD events * status paid")).isEqualTo("7-8");
+  }
+
+  private Seed resetToRecording() throws IOException {
+    Seed seed = stores.deriveSeed(client.takeTraces(), event -> true);
+    seed.resetStores();
+    return seed;
+  }
+}

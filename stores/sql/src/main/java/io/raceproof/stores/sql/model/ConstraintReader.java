@@ -1,0 +1,178 @@
+package io.raceproof.stores.sql.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.raceproof.protocol.codec.Hashing;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * Reads a schema's constraints from the server's catalog. A description survives a dump and
+ * restore, a renamed index, and a move between MySQL and MariaDB, so that production's can be
+ * compared with a sandbox's.
+ */
+public final class ConstraintReader {
+  private static final int QUERY_TIMEOUT_SECONDS = 30;
+  private static final int MAX_DEFINITION_LENGTH = 100;
+  private static final int MYSQL_UNKNOWN_TABLE = 1109;
+
+  // Each query returns a table, a kind, a definition and a trigger's body.
+  private static final String POSTGRESQL_QUERY =
+      """
+      WITH t AS (
+        SELECT c.oid, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind IN ('r', 'p') AND NOT relispartition
+          AND (nspname = ? OR nspname = ANY (current_schemas(false))))
+      SELECT relname, '', '', '' FROM t
+      UNION ALL
+      SELECT relname, 'UNIQUE', regexp_replace(pg_get_indexdef(indexrelid), '^.* USING \\w+ ', ''), ''
+      FROM t JOIN pg_index ON indrelid = t.oid WHERE indisunique AND indisready
+      UNION ALL
+      SELECT relname, CASE contype WHEN 'c' THEN 'CHECK' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'EXCLUDE' END,
+        regexp_replace(pg_get_constraintdef(k.oid), '^[^(]*|(?<=REFERENCES )[^(]*\\.| NOT VALID$', '', 'g'), ''
+      FROM t JOIN pg_constraint k ON conrelid = t.oid WHERE contype IN ('c', 'f', 'x') AND conislocal
+      UNION ALL
+      SELECT t.relname, 'REFERENCE FROM', child.relname::text, ''
+      FROM t JOIN pg_constraint ON confrelid = t.oid JOIN pg_class child ON child.oid = conrelid WHERE conislocal
+      UNION ALL
+      SELECT relname, 'TRIGGER', tgname::text, prosrc
+      FROM t JOIN pg_trigger ON tgrelid = t.oid JOIN pg_proc p ON p.oid = tgfoid
+      WHERE NOT tgisinternal AND tgenabled <> 'D'
+      """;
+  private static final List<String> MYSQL_QUERIES =
+      List.of(
+          """
+          SELECT table_name, IF(engine = 'InnoDB', '', 'ENGINE'), engine, '' FROM information_schema.tables
+          WHERE table_schema = ? AND table_type = 'BASE TABLE'
+          """,
+          """
+          SELECT table_name, 'UNIQUE',
+            group_concat(concat_ws(':', coalesce(column_name, 'expression'), sub_part) ORDER BY seq_in_index), ''
+          FROM information_schema.statistics WHERE table_schema = ? AND non_unique = 0 GROUP BY table_name, index_name
+          """,
+          """
+          SELECT table_name, 'UNSIGNED', column_name, '' FROM information_schema.columns
+          WHERE table_schema = ? AND column_type LIKE '%unsigned%' AND column_key <> 'PRI'
+          """,
+          """
+          SELECT table_name, 'FOREIGN KEY', concat(column_name, ' references ', referenced_table_name), ''
+          FROM information_schema.key_column_usage WHERE table_schema = ? AND referenced_table_name IS NOT NULL
+          """,
+          """
+          SELECT referenced_table_name, 'REFERENCE FROM',
+            concat(table_name, IF(delete_rule IN ('RESTRICT', 'NO ACTION'), '', concat(' on delete ', delete_rule))), ''
+          FROM information_schema.referential_constraints WHERE constraint_schema = ?
+          """,
+          """
+          SELECT event_object_table, 'TRIGGER', trigger_name, action_statement
+          FROM information_schema.triggers WHERE event_object_schema = ?
+          """);
+  private static final String MARIADB_CHECK_QUERY =
+      """
+      SELECT table_name, 'CHECK', check_clause, '' FROM information_schema.check_constraints
+      WHERE constraint_schema = ? AND check_clause NOT REGEXP '^json_valid[(][^()]*[)]$'
+      """;
+  private static final String MYSQL_CHECK_QUERY =
+      MARIADB_CHECK_QUERY.replace(
+          "WHERE",
+          "JOIN information_schema.table_constraints USING (constraint_schema, constraint_name) WHERE");
+
+  /** Casts, character set introducers and quotes. */
+  private static final Pattern DECORATION =
+      Pattern.compile("::(character varying|\\w+)(\\[])?|\\b_[a-z\\d]+(?=\\\\?')|[`\"\\\\]");
+
+  private static final Pattern SEPARATOR = Pattern.compile("[()\\s]+");
+  private static final Pattern PADDED_SYMBOL = Pattern.compile(" ?([^\\w ]) ?");
+
+  private final Connection connection;
+  private final SqlDialect dialect;
+  private final String schema;
+  private final Map<String, Set<String>> descriptions = new TreeMap<>();
+
+  private ConstraintReader(Connection connection, SqlDialect dialect, String schema) {
+    this.connection = connection;
+    this.dialect = dialect;
+    this.schema = schema;
+  }
+
+  /** On PostgreSQL, covers {@code schema} and the search path; on MySQL, the whole database. */
+  public static SchemaConstraints readConstraints(
+      Connection connection, SqlIdentity identity, String schema) throws SQLException {
+    boolean postgresql = identity.dialect() == SqlDialect.POSTGRESQL;
+    ConstraintReader reader =
+        new ConstraintReader(
+            connection, identity.dialect(), postgresql ? schema : identity.database());
+    if (postgresql) {
+      reader.addDescriptions(POSTGRESQL_QUERY);
+    } else {
+      reader.addMysqlDescriptions();
+    }
+    Map<String, List<String>> byTable = new TreeMap<>();
+    reader.descriptions.forEach((table, own) -> byTable.put(table, List.copyOf(own)));
+    return new SchemaConstraints(computeDigest(byTable.toString()), Map.copyOf(byTable));
+  }
+
+  private void addMysqlDescriptions() throws SQLException {
+    for (String query : MYSQL_QUERIES) {
+      addDescriptions(query);
+    }
+    try {
+      addDescriptions(
+          connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")
+              ? MARIADB_CHECK_QUERY
+              : MYSQL_CHECK_QUERY);
+    } catch (SQLException e) {
+      // Before 8.0.16, MySQL neither lists nor enforces checks.
+      if (e.getErrorCode() != MYSQL_UNKNOWN_TABLE) {
+        throw e;
+      }
+    }
+  }
+
+  private void addDescriptions(String query) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
+      statement.setString(1, schema);
+      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
+        Set<String> own =
+            descriptions.computeIfAbsent(
+                rows.getString(1).toLowerCase(Locale.ROOT), unused -> new TreeSet<>());
+        if (!rows.getString(2).isEmpty()) {
+          String description =
+              rows.getString(2)
+                  + " ("
+                  + normalizeDefinition(requireNonNullElse(rows.getString(3), ""))
+                  + ")";
+          own.add(description);
+          // The body is a description of its own, because MariaDB hides it from some users.
+          String body = requireNonNullElse(rows.getString(4), "");
+          if (!body.isEmpty()) {
+            String code = SqlTemplate.of(body, dialect).bindParameters(List.of()).toString();
+            own.add(description + " with body " + computeDigest(normalizeDefinition(code)));
+          }
+        }
+      }
+    }
+  }
+
+  private static String normalizeDefinition(String definition) {
+    String text = DECORATION.matcher(definition.toLowerCase(Locale.ROOT)).replaceAll("");
+    text = PADDED_SYMBOL.matcher(SEPARATOR.matcher(text).replaceAll(" ")).replaceAll("$1").strip();
+    return text.length() <= MAX_DEFINITION_LENGTH
+        ? text
+        : text.substring(0, MAX_DEFINITION_LENGTH) + "..." + computeDigest(text);
+  }
+
+  private static String computeDigest(String text) {
+    return Long.toHexString(Hashing.hashText(text));
+  }
+}

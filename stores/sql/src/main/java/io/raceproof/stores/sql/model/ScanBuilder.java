@@ -1,0 +1,40 @@
+package io.raceproof.stores.sql.model;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import net.sf.jsqlparser.schema.Table;
+
+/** A {@link TableScan} under construction. */
+final class ScanBuilder {
+  final int index;
+  final List<Condition> conditions = new ArrayList<>();
+  final Set<String> filterColumns = new HashSet<>();
+  final Set<String> valueColumns = new HashSet<>();
+  boolean exact = true;
+  private final Table table;
+  private TableScan.Role role;
+
+  ScanBuilder(int index, Table table, TableScan.Role role) {
+    this.index = index;
+    this.table = table;
+    this.role = role;
+  }
+
+  /** An outer join whose unmatched rows the WHERE clause rejects is an inner join. */
+  void rejectUnmatchedRows() {
+    role = role == TableScan.Role.OUTER ? TableScan.Role.INNER : role;
+  }
+
+  TableScan build() {
+    return new TableScan(
+        Expressions.normalizeName(table.getSchemaName()),
+        Expressions.normalizeName(table.getName()),
+        role,
+        List.copyOf(conditions),
+        exact,
+        Set.copyOf(filterColumns),
+        Set.copyOf(valueColumns));
+  }
+}

@@ -1,0 +1,96 @@
+package io.raceproof.stores.sql.model;
+
+import io.raceproof.protocol.codec.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The circumstances of a SQL operation, stored as its seed hints.
+ *
+ * @param transactionId unique within the process; 0 for a statement in autocommit mode
+ * @param snapshotReads whether non-locking reads see the state at the transaction's first read
+ * @param constraints production's constraints on the tables that the operation writes; null if it
+ *     writes none, in a sandbox, and from an agent that predates them
+ */
+public record SqlSession(
+    Server server,
+    long transactionId,
+    boolean snapshotReads,
+    @Nullable SchemaConstraints constraints) {
+  /** Names the line that holds the schema's digest. Two lines for each table follow it. */
+  private static final String CONSTRAINTS_VERSION = "constraints1";
+
+  /** The user that a private server accepts without a password. */
+  public static final String SANDBOX_USER = "root";
+
+  public SqlSession(Server server, long transactionId, boolean snapshotReads) {
+    this(server, transactionId, snapshotReads, null);
+  }
+
+  public static SqlSession fromBytes(Bytes bytes) {
+    LineReader reader = new LineReader(bytes.toUtf8());
+    List<String> fields = reader.readFields(6);
+    List<Setting> settings = new ArrayList<>();
+    SchemaConstraints constraints = null;
+    while (reader.hasLine()) {
+      List<String> setting = reader.readFields(2);
+      if (setting.get(0).equals(CONSTRAINTS_VERSION)) {
+        constraints = new SchemaConstraints(setting.get(1), readTables(reader));
+      } else {
+        settings.add(new Setting(setting.get(0), setting.get(1)));
+      }
+    }
+    return new SqlSession(
+        new Server(
+            fields.get(0), fields.get(1), fields.get(2), settings, Integer.parseInt(fields.get(5))),
+        Long.parseLong(fields.get(3)),
+        Boolean.parseBoolean(fields.get(4)),
+        constraints);
+  }
+
+  public Bytes toBytes() {
+    LineWriter writer =
+        new LineWriter()
+            .writeFields(
+                server.hostName,
+                server.product,
+                server.schema,
+                transactionId,
+                snapshotReads,
+                server.networkId);
+    server.settings.forEach(setting -> writer.writeFields(setting.name, setting.value));
+    if (constraints != null) {
+      writer.writeFields(CONSTRAINTS_VERSION, constraints.digest());
+      constraints
+          .byTable()
+          .forEach(
+              (table, descriptions) ->
+                  writer.writeFields(table).writeFields(descriptions.toArray()));
+    }
+    return writer.toBytes();
+  }
+
+  private static Map<String, List<String>> readTables(LineReader reader) {
+    Map<String, List<String>> byTable = new HashMap<>();
+    while (reader.hasLine()) {
+      byTable.put(reader.readFields(1).get(0), reader.readFields());
+    }
+    return byTable;
+  }
+
+  /**
+   * What a new connection found out about its server.
+   *
+   * @param product {@code postgresql}, {@code mariadb} or {@code mysql}
+   * @param schema the schema of unqualified table names; empty on MySQL
+   * @param settings the server's defaults that affect concurrency, such as the isolation level
+   * @param networkId identifies the client's network if the server's address is loopback; else 0
+   */
+  public record Server(
+      String hostName, String product, String schema, List<Setting> settings, int networkId) {}
+
+  public record Setting(String name, String value) {}
+}

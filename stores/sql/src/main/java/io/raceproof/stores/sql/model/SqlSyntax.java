@@ -1,0 +1,64 @@
+package io.raceproof.stores.sql.model;
+
+import java.util.regex.Pattern;
+import net.sf.jsqlparser.parser.CCJSqlParserUtil;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.statement.Statement;
+
+/** Rewrites a template into the syntax that JSqlParser accepts, and parses it. */
+final class SqlSyntax {
+  /** JSqlParser's complex mode takes time exponential in the nesting depth. */
+  private static final int MAX_COMPLEX_NESTING_DEPTH = 6;
+
+  private static final int MAX_NESTING_DEPTH = 24;
+
+  /** A name that only JSqlParser reserves, where it is no type, function or keyword. */
+  private static final Pattern RESERVED_NAME =
+      Pattern.compile(
+          """
+          (?ix) (?<![\\w$"`@] | ::) (?<! \\bas\\x20 | \\bfor\\x20 | \\bno\\x20 | duplicate\\x20 | [?')]\\x20)
+          (absent | blob | bool | csv | current | enum | errors | excludes | extend | fbv | final | import
+            | includes | key | minus | nocycle | number | output | pivot | preferring | prewhere | prior
+            | returns | sample | script | semi | settings | statement | unpivot | uuid | verify
+            | (?<!extract\\() year)
+          (?![\\w$] | \\x20row\\b) ((?<=into\\x20\\w{1,10}) | (?!\\x20?[(']))
+          """);
+
+  private SqlSyntax() {}
+
+  /** In the result, each literal holds the index of its slot. */
+  static Statement parseTemplate(String template) throws ParseException {
+    String sql =
+        numberSlots(RESERVED_NAME.matcher(template).replaceAll("\"$1\""))
+            .replaceFirst("(?i)^replace ", "insert ")
+            .replaceFirst("(?i) lock in share mode", " for share")
+            .replaceFirst("(?i) ?(\\( ?\\) )?values ?\\( ?\\)$", " default values")
+            .replaceAll("(?i)(where|and|or|=) binary ", "$1 ");
+    int depth = CCJSqlParserUtil.getNestingDepth(sql);
+    if (depth > MAX_NESTING_DEPTH) {
+      throw new ParseException("nesting depth " + depth + " exceeds " + MAX_NESTING_DEPTH);
+    }
+    try {
+      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(false).Statement();
+    } catch (ParseException e) {
+      if (depth > MAX_COMPLEX_NESTING_DEPTH) {
+        throw e;
+      }
+      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(true).Statement();
+    }
+  }
+
+  private static String numberSlots(String template) {
+    StringBuilder sql = new StringBuilder();
+    int slotIndex = 0;
+    for (int index = 0; index < template.length(); index++) {
+      char character = template.charAt(index);
+      if (character == '?') {
+        sql.append(' ').append(slotIndex++).append(' ');
+      } else {
+        sql.append(character);
+      }
+    }
+    return sql.toString();
+  }
+}

@@ -1,0 +1,261 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.stores.sql.model.Condition;
+import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.Operand;
+import io.raceproof.stores.sql.model.SqlRequest;
+import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.stores.sql.model.StatementCache;
+import io.raceproof.stores.sql.model.StatementModel;
+import io.raceproof.stores.sql.model.StatementModel.ColumnReference;
+import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
+import io.raceproof.stores.sql.model.StatementModel.Output;
+import io.raceproof.stores.sql.model.TableScan;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * One statement of an event, resolved against the schema.
+ *
+ * @param scans one for each of the model's scans; empty if one of them is not a table of the
+ *     database
+ */
+record BoundStatement(
+    Event event,
+    SqlRequest.Kind requestKind,
+    SqlSession session,
+    Execution execution,
+    List<BoundScan> scans) {
+  private static final StatementCache MODELS = new StatementCache(Runnable::run);
+
+  static List<Execution> decodeExecutions(Operation operation) {
+    List<SqlStatement> statements = SqlRequest.fromBytes(operation.request()).statements();
+    List<SqlResult> results = SqlResult.decodeAll(operation.response());
+    return IntStream.range(0, results.size())
+        .mapToObj(
+            index ->
+                new Execution(
+                    statements.get(index),
+                    MODELS.getModel(statements.get(index).template()).join(),
+                    results.get(index)))
+        .toList();
+  }
+
+  static List<BoundStatement> bindEvents(List<Event> events, Database database) {
+    List<BoundStatement> statements = new ArrayList<>();
+    for (Event event : events) {
+      SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
+      SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
+      for (Execution execution : decodeExecutions(event.operation())) {
+        statements.add(
+            new BoundStatement(
+                event,
+                kind,
+                session,
+                execution,
+                bindScans(execution, database, session.server().schema())));
+      }
+    }
+    return statements;
+  }
+
+  StatementModel getModel() {
+    return execution.model();
+  }
+
+  SqlResult getResult() {
+    return execution.result();
+  }
+
+  BoundScan getTarget() {
+    return scans.get(0);
+  }
+
+  /** Returns the scans that select rows: all but the target of an INSERT. */
+  List<BoundScan> listReadScans() {
+    return getModel().kind().isInsert() && !scans.isEmpty()
+        ? scans.subList(1, scans.size())
+        : scans;
+  }
+
+  boolean isInSameTransaction(BoundStatement other) {
+    long transactionId = session.transactionId();
+    return transactionId != 0
+        && transactionId == other.session.transactionId()
+        && event.origin().equals(other.event.origin());
+  }
+
+  /** Whether this is a query that sees the state at its transaction's first query. */
+  boolean readsSnapshot() {
+    return getModel().kind() == StatementModel.Kind.SELECT
+        && !getModel().traits().contains(StatementModel.Trait.LOCKING)
+        && session.snapshotReads();
+  }
+
+  /** Whether no row that passes the filter is missing from the result. */
+  boolean isResultComplete() {
+    Operand limit = getModel().limit();
+    long rowCount = Math.max(getResult().updateCount(), getResult().rows().size());
+    return !getResult().truncated()
+        && (limit == null
+            || rowCount
+                < limit
+                    .getValue(execution.statement())
+                    .toNumber()
+                    .orElse(BigDecimal.ZERO)
+                    .longValue());
+  }
+
+  /** Returns the cells that this write sets to known values. */
+  Row getAssignedCells() {
+    Map<String, SqlValue> cells = new HashMap<>();
+    getModel().assignments().stream()
+        .filter(assignment -> assignment.mode() == StatementModel.Assignment.Mode.SET)
+        .forEach(
+            assignment ->
+                cells.put(
+                    assignment.column(), assignment.operand().getValue(execution.statement())));
+    return new Row(cells);
+  }
+
+  /** Returns the known cells of each inserted row, with the keys that the server generated. */
+  List<Row> listInsertedRows() {
+    List<Row> rows = new ArrayList<>();
+    List<Map<String, SqlValue>> suppliedRows = execution.listInsertedRows();
+    for (Map<String, SqlValue> supplied : suppliedRows) {
+      Map<String, SqlValue> cells = new HashMap<>();
+      if (getResult().rows().size() == suppliedRows.size()) {
+        List<SqlValue> returned = getResult().rows().get(rows.size());
+        for (int index = 0; index < returned.size(); index++) {
+          cells.put(resolveInsertColumn(getResult().columns().get(index)), returned.get(index));
+        }
+      }
+      supplied.forEach((column, value) -> cells.put(resolveInsertColumn(column), value));
+      rows.add(new Row(cells).selectColumns(getTarget().table().listColumnNames()));
+    }
+    return rows;
+  }
+
+  /**
+   * Returns one output for each result column, with each {@code *} expanded and each column's scan
+   * resolved.
+   */
+  List<Output> resolveOutputs() {
+    List<String> labels = getResult().columns();
+    List<Output> outputs = new ArrayList<>();
+    for (Output output : getModel().outputs()) {
+      if (output.form() == Output.Form.COLUMN
+          && output.columns().get(0).name().equals(TableScan.ALL_COLUMNS)) {
+        int scanIndex = output.columns().get(0).scanIndex();
+        labels.stream()
+            .skip(outputs.size())
+            .limit(scans.get(scanIndex).table().columns().size())
+            .forEach(
+                label ->
+                    outputs.add(
+                        resolveOutput(
+                            new Output(
+                                Output.Form.COLUMN,
+                                List.of(new ColumnReference(scanIndex, label))))));
+      } else {
+        outputs.add(resolveOutput(output));
+      }
+    }
+    return outputs.size() == labels.size()
+        ? outputs
+        : labels.stream()
+            .map(
+                label ->
+                    resolveOutput(
+                        new Output(Output.Form.COLUMN, List.of(new ColumnReference(-1, label)))))
+            .toList();
+  }
+
+  private Output resolveOutput(Output output) {
+    List<ColumnReference> resolved =
+        output.columns().stream()
+            .flatMap(
+                column ->
+                    IntStream.range(0, scans.size())
+                        .filter(index -> belongsToScan(column, index))
+                        .limit(1)
+                        .mapToObj(index -> new ColumnReference(index, column.name())))
+            .toList();
+    return resolved.size() == output.columns().size()
+        ? new Output(output.form(), resolved, output.assumptions())
+        : new Output(Output.Form.OTHER, List.of());
+  }
+
+  private boolean belongsToScan(ColumnReference column, int scanIndex) {
+    BoundScan scan = scans.get(scanIndex);
+    return (column.scanIndex() < 0
+            ? scan.scan().role() != TableScan.Role.SUBQUERY
+            : column.scanIndex() == scanIndex)
+        && (column.name().equals(TableScan.ALL_COLUMNS) || scan.table().hasColumn(column.name()));
+  }
+
+  private String resolveInsertColumn(String label) {
+    List<Table.Column> columns = getTarget().table().columns();
+    if (label.startsWith("#")) {
+      return columns.stream()
+          .skip(Integer.parseInt(label.substring(1)))
+          .map(Table.Column::name)
+          .findFirst()
+          .orElse(label);
+    }
+    return SqlResult.GENERATED_KEY_LABELS.contains(label)
+        ? columns.stream()
+            .filter(column -> column.fallback() == Table.Fallback.SEQUENCE)
+            .map(Table.Column::name)
+            .findFirst()
+            .orElse(label)
+        : label;
+  }
+
+  private static List<BoundScan> bindScans(
+      Execution execution, Database database, String defaultSchema) {
+    List<TableScan> scans = execution.model().scans();
+    List<BoundScan> boundScans = new ArrayList<>();
+    for (TableScan scan : scans) {
+      Optional<Table> table = database.findTable(scan.resolveSchema(defaultSchema), scan.table());
+      if (table.isEmpty()) {
+        return List.of();
+      }
+      List<Condition> conditions = new ArrayList<>(scan.conditions());
+      for (JoinCondition join : execution.model().joins()) {
+        if (join.left().scanIndex() == boundScans.size()) {
+          conditions.addAll(transferConditions(scans, join.right(), join.left()));
+        }
+        if (join.right().scanIndex() == boundScans.size()) {
+          conditions.addAll(transferConditions(scans, join.left(), join.right()));
+        }
+      }
+      conditions.removeIf(condition -> !table.get().hasColumn(condition.column()));
+      boundScans.add(new BoundScan(table.get(), scan, conditions, execution.statement()));
+    }
+    return boundScans;
+  }
+
+  private static List<Condition> transferConditions(
+      List<TableScan> scans, ColumnReference source, ColumnReference destination) {
+    TableScan scan = scans.get(source.scanIndex());
+    boolean restrictsResult =
+        scan.role() == TableScan.Role.INNER || source.scanIndex() < destination.scanIndex();
+    return scan.conditions().stream()
+        .filter(condition -> restrictsResult && condition.column().equals(source.name()))
+        .map(
+            condition ->
+                new Condition(destination.name(), condition.operator(), condition.operands()))
+        .toList();
+  }
+}

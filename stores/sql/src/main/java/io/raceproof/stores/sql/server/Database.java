@@ -1,0 +1,200 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.stores.sql.model.ConstraintReader;
+import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlValue;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * One database of a private server, through a control connection. A table's baseline is its content
+ * before any run: what the catalog's scripts and the services' migrations stored. Confined to one
+ * thread.
+ */
+final class Database implements AutoCloseable {
+  private static final int MAX_TABLE_ROWS = 20_000;
+  private final SqlIdentity identity;
+  private final SqlServer server;
+  private final Connection connection;
+
+  private final Map<String, List<Row>> baselines = new HashMap<>();
+  private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
+  private List<Table> tables = List.of();
+  private List<List<SqlValue>> schemaVersion = List.of();
+
+  Database(SqlIdentity identity, SqlServer server) throws SQLException {
+    this.identity = identity;
+    this.server = server;
+
+    connection = server.openConnection(identity.database());
+    server.configureControlConnection(connection);
+  }
+
+  SqlIdentity getIdentity() {
+    return identity;
+  }
+
+  Resource createResource(String key, String column) {
+    return new Resource(identity.toString(), key, column);
+  }
+
+  /** Rereads the definitions if a service's start-up has changed them. */
+  void refreshSchema() throws SQLException {
+    if (!Queries.listRows(connection, server.getSchemaVersionQuery()).equals(schemaVersion)) {
+      advanceSequences();
+      schemaVersion = Queries.listRows(connection, server.getSchemaVersionQuery());
+      constraintsBySchema.clear();
+      tables = new SchemaReader(server, connection).readTables();
+      for (Table table : tables) {
+        if (!baselines.containsKey(table.quotedName())) {
+          baselines.put(table.quotedName(), readRows(table));
+        }
+      }
+    }
+  }
+
+  void advanceSequences() throws SQLException {
+    server.advanceSequences(connection);
+  }
+
+  SchemaConstraints getConstraints(String schema) throws SQLException {
+    SchemaConstraints constraints = constraintsBySchema.get(schema);
+    if (constraints == null) {
+      constraints = ConstraintReader.readConstraints(connection, identity, schema);
+      constraintsBySchema.put(schema, constraints);
+    }
+    return constraints;
+  }
+
+  List<Table> getTables() {
+    return tables;
+  }
+
+  /** Prefers the table in {@code schema} to one of that name elsewhere on the search path. */
+  Optional<Table> findTable(String schema, String name) {
+    return tables.stream()
+        .filter(table -> table.name().equals(name))
+        .max(Comparator.comparing(table -> table.schema().equals(schema)));
+  }
+
+  List<Row> getBaseline(Table table) {
+    return baselines.getOrDefault(table.quotedName(), List.of());
+  }
+
+  List<Row> readRows(Table table) throws SQLException {
+    List<Row> rows = new ArrayList<>();
+    for (List<SqlValue> values :
+        Queries.listRows(
+            connection,
+            "SELECT "
+                + joinNames(table.columns(), ", ")
+                + " FROM "
+                + table.quotedName()
+                + " LIMIT "
+                + (MAX_TABLE_ROWS + 1))) {
+      Map<String, SqlValue> cells = new HashMap<>();
+      for (int index = 0; index < values.size(); index++) {
+        cells.put(table.columns().get(index).name(), values.get(index));
+      }
+      rows.add(new Row(cells));
+    }
+    if (rows.size() > MAX_TABLE_ROWS) {
+      throw new SandboxException(
+          "table " + table.name() + " has more than " + MAX_TABLE_ROWS + " rows in the sandbox",
+          "leave its rows out of the dump for database " + identity.database());
+    }
+    return rows;
+  }
+
+  /** Makes {@code rows} the content of {@code table}. The server supplies their unknown cells. */
+  void replaceRows(Table table, List<Row> rows) throws SQLException {
+    List<Row> current = readRows(table);
+    if (current.equals(rows)) {
+      return;
+    }
+    // A query without ORDER BY sees PostgreSQL's rows in insertion order, so only a common prefix
+    // stays.
+    int keptCount = 0;
+    boolean keyed =
+        !table.getRowKey().isEmpty()
+            && current.stream().allMatch(row -> row.hasValues(table.getRowKey()));
+    while (keyed
+        && keptCount < Math.min(current.size(), rows.size())
+        && current.get(keptCount).equals(rows.get(keptCount))) {
+      keptCount++;
+    }
+    if (keptCount == 0) {
+      Queries.executeStatement(connection, "DELETE FROM " + table.quotedName());
+    } else {
+      List<Table.Column> key =
+          table.columns().stream()
+              .filter(column -> table.getRowKey().contains(column.name()))
+              .toList();
+      executeBatch(
+          "DELETE FROM " + table.quotedName() + " WHERE " + joinNames(key, " = ? AND ") + " = ?",
+          key,
+          current.subList(keptCount, current.size()));
+    }
+    insertRows(table, rows.subList(keptCount, rows.size()));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private void insertRows(Table table, List<Row> rows) throws SQLException {
+    int end = 0;
+    for (int start = 0; start < rows.size(); start = end) {
+      Set<String> known = rows.get(start).cells().keySet();
+      while (end < rows.size() && rows.get(end).cells().keySet().equals(known)) {
+        end++;
+      }
+      List<Table.Column> columns =
+          table.columns().stream()
+              .filter(
+                  column ->
+                      known.contains(column.name()) && column.fallback() != Table.Fallback.COMPUTED)
+              .toList();
+      executeBatch(
+          "INSERT INTO %s (%s) %s VALUES (%s)"
+              .formatted(
+                  table.quotedName(),
+                  joinNames(columns, ", "),
+                  server.getIdentityOverride(),
+                  String.join(", ", Collections.nCopies(columns.size(), "?"))),
+          columns,
+          rows.subList(start, end));
+    }
+  }
+
+  private void executeBatch(String sql, List<Table.Column> columns, List<Row> rows)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (Row row : rows) {
+        for (int index = 0; index < columns.size(); index++) {
+          server.bindValue(statement, index + 1, row.getValue(columns.get(index).name()));
+        }
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
+  }
+
+  private static String joinNames(List<Table.Column> columns, String separator) {
+    return columns.stream().map(Table.Column::quotedName).collect(Collectors.joining(separator));
+  }
+}

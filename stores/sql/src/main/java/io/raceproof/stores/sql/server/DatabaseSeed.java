@@ -1,0 +1,180 @@
+package io.raceproof.stores.sql.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.stores.api.UnknownRead;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * One database's part of a seed. It is derived on first use, and again if the schema has changed,
+ * because services may create their tables at start-up. Confined to one thread.
+ */
+final class DatabaseSeed {
+  private final Database database;
+  private final List<Event> recordedEvents;
+  private final Predicate<Event> replayed;
+  private final Map<Table, List<Row>> rowsByTable = new LinkedHashMap<>();
+  private List<BoundStatement> recorded = List.of();
+  private RecordedState state = new RecordedState(new Timeline(List.of()));
+
+  DatabaseSeed(Database database, List<Event> serverEvents, Predicate<Event> replayed) {
+    this.database = database;
+    this.replayed = replayed;
+    recordedEvents = filterEvents(serverEvents);
+  }
+
+  void resetDatabase() throws SQLException {
+    database.refreshSchema();
+    if (!rowsByTable.isEmpty() && List.copyOf(rowsByTable.keySet()).equals(database.getTables())) {
+      for (Map.Entry<Table, List<Row>> entry : rowsByTable.entrySet()) {
+        database.replaceRows(entry.getKey(), entry.getValue());
+      }
+      return;
+    }
+    recorded = BoundStatement.bindEvents(recordedEvents, database);
+    requireTables();
+    state = SeedDerivation.deriveState(recorded, replayed);
+    rowsByTable.clear();
+    for (Map.Entry<Table, List<Row>> entry :
+        new SeedBuilder(database, state).buildRows().entrySet()) {
+      database.replaceRows(entry.getKey(), entry.getValue());
+      // The rows as stored include the server's defaults, which must be equal in every run.
+      rowsByTable.put(entry.getKey(), database.readRows(entry.getKey()));
+    }
+    database.advanceSequences();
+  }
+
+  /**
+   * If {@code command} is its trace's first access to a table, loads that table as the trace saw
+   * it.
+   */
+  void restoreObservedRows(Event command) throws SQLException {
+    long traceId = command.position().traceId();
+    Map<Table, EventId> firstAccesses = new LinkedHashMap<>();
+    for (BoundStatement statement : recorded) {
+      if (statement.event().position().traceId() == traceId && replayed.test(statement.event())) {
+        statement
+            .scans()
+            .forEach(scan -> firstAccesses.putIfAbsent(scan.table(), statement.event().getId()));
+      }
+    }
+    firstAccesses.values().removeIf(id -> !id.equals(command.getId()));
+    if (!firstAccesses.isEmpty()) {
+      Map<Table, List<Row>> rows =
+          new SeedBuilder(
+                  database,
+                  SeedDerivation.deriveState(
+                      recorded, replayed.and(event -> event.position().traceId() == traceId)))
+              .buildRows();
+      for (Table table : firstAccesses.keySet()) {
+        database.replaceRows(table, requireNonNull(rows.get(table)));
+      }
+    }
+  }
+
+  List<UnknownRead> findUnknownReads(List<Event> runEvents) throws SQLException {
+    return new UnknownReadFinder(database, state, recorded)
+        .findUnknownReads(BoundStatement.bindEvents(filterEvents(runEvents), database));
+  }
+
+  Map<EventId, Set<Access>> resolveAccesses(List<Event> runEvents) throws SQLException {
+    Map<Table, TableChange> changes = new HashMap<>();
+    for (Table table : database.getTables()) {
+      changes.put(
+          table,
+          new TableChange(
+              table, rowsByTable.getOrDefault(table, List.of()), database.readRows(table)));
+    }
+    return new AccessResolver(database, changes, recorded)
+        .resolveAccesses(BoundStatement.bindEvents(filterEvents(runEvents), database));
+  }
+
+  /**
+   * Returns an entry for each row, except the baseline's rows that neither the recording nor the
+   * run concerns.
+   */
+  List<StoreState.Entry> snapshotEntries() throws SQLException {
+    List<StoreState.Entry> entries = new ArrayList<>();
+    for (Table table : database.getTables()) {
+      Set<Row> baseline = new HashSet<>(database.getBaseline(table));
+      Map<String, List<Row>> rowsByKey =
+          database.readRows(table).stream()
+              .filter(row -> !baseline.contains(row) || state.supersedesRow(table, row))
+              .collect(Collectors.groupingBy(table::formatRowKey));
+      rowsByKey.forEach(
+          (key, rows) ->
+              entries.add(
+                  new StoreState.Entry(
+                      database.createResource(key, ""),
+                      table.getRowKey().isEmpty() || rows.size() > 1
+                          ? encodeRows(rows)
+                          : encodeRow(rows.get(0)))));
+    }
+    return entries;
+  }
+
+  private static StoredValue encodeRow(Row row) {
+    return new StoredValue(
+        StoredValue.Shape.FIELDS,
+        row.cells().entrySet().stream()
+            .filter(cell -> !cell.getValue().isNull())
+            .map(
+                cell ->
+                    new StoredValue.Element(
+                        Bytes.ofUtf8(cell.getKey()), Bytes.ofUtf8(cell.getValue().text())))
+            .toList());
+  }
+
+  private static StoredValue encodeRows(List<Row> rows) {
+    return new StoredValue(
+        StoredValue.Shape.SEQUENCE,
+        rows.stream()
+            .map(row -> DisplayText.describeValue(encodeRow(row)))
+            .sorted()
+            .map(text -> new StoredValue.Element(Bytes.EMPTY, Bytes.ofUtf8(text)))
+            .toList());
+  }
+
+  private void requireTables() {
+    if (database.getTables().isEmpty()
+        && recorded.stream().anyMatch(statement -> !statement.getModel().scans().isEmpty())) {
+      String name = database.getIdentity().database();
+      recorded.stream()
+          .map(BoundStatement::event)
+          .filter(replayed)
+          .findFirst()
+          .ifPresent(
+              event -> {
+                throw new SandboxException(
+                    "database " + name + " has no tables in the sandbox",
+                    "set `services."
+                        + event.origin().service()
+                        + ".databases."
+                        + name
+                        + "` to a dump of its schema");
+              });
+    }
+  }
+
+  private List<Event> filterEvents(List<Event> events) {
+    String target = database.getIdentity().toString();
+    return events.stream().filter(event -> event.operation().target().equals(target)).toList();
+  }
+}

@@ -1,0 +1,139 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.stores.sql.model.StatementModel.Assignment;
+import io.raceproof.stores.sql.model.StatementModel.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What the recording, the baseline and a run's writes so far reveal of a database's rows. */
+final class RowKnowledge {
+  private static final int MIN_RANDOM_VALUE_LENGTH = 6;
+
+  private final Database database;
+  private final RecordedState state;
+  private final List<BoundStatement> recorded;
+  private final List<BoundStatement> earlierWrites = new ArrayList<>();
+
+  RowKnowledge(Database database, RecordedState state, List<BoundStatement> recorded) {
+    this.database = database;
+    this.state = state;
+    this.recorded = recorded;
+  }
+
+  void addWrite(BoundStatement write) {
+    earlierWrites.add(write);
+  }
+
+  List<BoundStatement> getWrites() {
+    return earlierWrites;
+  }
+
+  /**
+   * Whether {@code query} checks that a newly drawn value is unused. In the recording, it found
+   * nothing for another value, which was then inserted. Secure random values differ in a replay.
+   */
+  boolean isUniquenessProbe(BoundStatement query) {
+    if (query.getModel().kind() != Kind.SELECT
+        || query.scans().size() != 1
+        || query.getTarget().listLookups().size() != 1) {
+      return false;
+    }
+    List<String> column = List.of(query.getTarget().listLookups().get(0).column());
+    SqlValue value = query.getTarget().getEqualities().getValue(column.get(0));
+    return value.text().length() >= MIN_RANDOM_VALUE_LENGTH
+        && recorded.stream()
+            .noneMatch(
+                other ->
+                    other.execution().statement().values().contains(value)
+                        || other.getResult().rows().stream().anyMatch(row -> row.contains(value)))
+        && streamRepetitions(query)
+            .filter(RowKnowledge::foundNothing)
+            .map(other -> other.getTarget().getEqualities().selectColumns(column))
+            .anyMatch(
+                probed ->
+                    state
+                        .streamRows(query.getTarget().table())
+                        .anyMatch(
+                            row -> !row.isPreexisting() && row.getInitialRow().includes(probed)));
+  }
+
+  private static boolean foundNothing(BoundStatement query) {
+    return query.getResult().rows().stream()
+        .flatMap(List::stream)
+        .allMatch(cell -> query.getModel().isAggregate() && cell.toKeyText().equals("0"));
+  }
+
+  boolean areRowsKnown(BoundScan scan) {
+    Table table = scan.table();
+    Row lookup = scan.getEqualities();
+    return state.isComplete(scan)
+        || lookup.cells().values().stream()
+            .anyMatch(value -> GeneratedKeys.isGenerated(value.text()))
+        || !database.getBaseline(table).isEmpty()
+        || Stream.concat(
+                state.streamRows(table).map(RowHistory::getInitialRow),
+                streamWrites(table).flatMap(write -> write.listInsertedRows().stream()))
+            .anyMatch(row -> table.isSameRow(lookup, row));
+  }
+
+  Optional<String> findUnknownColumn(BoundScan scan, Predicate<String> isUsed) {
+    for (RowHistory row : state.listSeedRows(scan.table())) {
+      Row known = SeedBuilder.getKnownCells(row, database);
+      if (scan.identifies(known.withDefaults(row.getPlaceholders()))
+          && scan.mayMatch(known)
+          && !isStillExcluded(row, scan)) {
+        for (String column : scan.table().listColumnNames()) {
+          if (isUsed.test(column)
+              && !known.getValue(column).isKnown()
+              && !wasOverwritten(scan.table(), known, column)) {
+            return Optional.of(column);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Whether {@code row} failed {@code scan} in the seed, and no write of the run can have made it
+   * pass.
+   */
+  private boolean isStillExcluded(RowHistory row, BoundScan scan) {
+    return row.isExcludedFrom(scan)
+        && streamWrites(scan.table())
+            .filter(write -> write.getTarget().identifies(row.getSeedRow()))
+            .filter(
+                write ->
+                    scan.scan().filterColumns().stream().anyMatch(write.getModel()::assignsColumn))
+            .noneMatch(write -> scan.mayMatch(write.getAssignedCells()));
+  }
+
+  private boolean wasOverwritten(Table table, Row row, String column) {
+    return streamWrites(table)
+        .filter(write -> write.getTarget().identifies(row))
+        .flatMap(write -> write.getModel().assignments().stream())
+        .anyMatch(
+            assignment ->
+                assignment.column().equals(column) && assignment.mode() == Assignment.Mode.SET);
+  }
+
+  Stream<BoundStatement> streamWrites(Table table) {
+    return earlierWrites.stream().filter(write -> write.getTarget().table().equals(table));
+  }
+
+  Stream<BoundStatement> streamRepetitions(BoundStatement statement) {
+    return recorded.stream()
+        .filter(
+            other ->
+                other
+                    .execution()
+                    .statement()
+                    .template()
+                    .equals(statement.execution().statement().template()));
+  }
+}

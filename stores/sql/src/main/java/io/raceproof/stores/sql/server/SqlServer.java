@@ -1,0 +1,51 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.SqlValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+
+/** A private database server on loopback, which accepts {@link #USER} without a password. */
+interface SqlServer extends Closeable {
+  String USER = SqlSession.SANDBOX_USER;
+
+  void createDatabase(String name, String schema) throws SQLException;
+
+  Connection openConnection(String database) throws SQLException;
+
+  /** Makes {@code connection} skip foreign key checks, and bounds its lock waits. */
+  void configureControlConnection(Connection connection) throws SQLException;
+
+  /** Makes {@code setting} the default of new connections. */
+  void applySetting(SqlSession.Setting setting) throws SQLException;
+
+  /**
+   * Runs a script with the engine's own client, past any failed statement, and returns its output.
+   */
+  String runScript(String database, Path script) throws IOException;
+
+  /** Returns a query whose result changes whenever a table or index definition does. */
+  String getSchemaVersionQuery();
+
+  /**
+   * Returns the text of {@code table}'s CHECK constraints, and each enum column with its labels.
+   */
+  List<String> listValueConstraints(Connection connection, String schema, String table)
+      throws SQLException;
+
+  /** Returns the names of the tables whose rows also belong to a partitioned table. */
+  List<String> listPartitions(Connection connection) throws SQLException;
+
+  /** Moves each sequence of the connection's database to {@link GeneratedKeys}. */
+  void advanceSequences(Connection connection) throws SQLException;
+
+  /** Returns what precedes VALUES in an INSERT that sets identity columns. */
+  String getIdentityOverride();
+
+  void bindValue(PreparedStatement statement, int index, SqlValue value) throws SQLException;
+}

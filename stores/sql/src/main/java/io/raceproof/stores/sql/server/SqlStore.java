@@ -1,0 +1,207 @@
+package io.raceproof.stores.sql.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.io.LoopbackPorts;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.SqlDialect;
+import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlSession;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The private server that stands in for one production database server. Only an operation tells the
+ * engine, so the server starts on the first {@link #prepareOperation}. Thread-safe.
+ */
+final class SqlStore implements PrivateStore {
+  private final StoreEnvironment environment;
+  private final int port;
+  private final Map<String, Database> databases = new LinkedHashMap<>();
+  private final Map<String, String> appliedSettings = new HashMap<>();
+
+  /** The first failure of each database's scripts, by store identity. */
+  private final Map<String, String> scriptErrors = new HashMap<>();
+
+  private @Nullable SqlServer server;
+  private ServerSeed loadedSeed = new ServerSeed(List.of(), event -> false);
+
+  SqlStore(StoreEnvironment environment) throws IOException {
+    this.environment = environment;
+    port = LoopbackPorts.findFreePort();
+  }
+
+  @Override
+  public int getPort() {
+    return port;
+  }
+
+  @Override
+  public synchronized void prepareOperation(Operation operation) throws IOException {
+    SqlIdentity identity = SqlIdentity.valueOf(operation.target());
+    SqlSession.Server recordedServer = SqlSession.fromBytes(operation.seedHints()).server();
+    if (server == null) {
+      server = startServer(identity.dialect(), recordedServer.product());
+    }
+    try {
+      for (SqlSession.Setting setting : recordedServer.settings()) {
+        if (!setting.value().equals(appliedSettings.put(setting.name(), setting.value()))) {
+          server.applySetting(setting);
+        }
+      }
+      if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
+        server.createDatabase(identity.database(), recordedServer.schema());
+        List<Path> scripts = SchemaScripts.listScripts(environment.catalog(), identity.database());
+        for (Path script : scripts) {
+          SchemaScripts.findError(server.runScript(identity.database(), script))
+              .ifPresent(
+                  error -> scriptErrors.putIfAbsent(operation.target(), script + ": " + error));
+        }
+        databases.put(identity.database(), new Database(identity, server));
+      }
+      // The agent announces a sequence's use, which may directly follow the migration that created
+      // it.
+      if (operation.completion() == Completion.PENDING && !operation.request().isEmpty()) {
+        try (Connection connection = server.openConnection(identity.database())) {
+          server.configureControlConnection(connection);
+          server.advanceSequences(connection);
+        }
+      }
+    } catch (SQLException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  @Override
+  public synchronized Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+    for (Event event : events) {
+      String error = scriptErrors.get(event.operation().target());
+      // The failed statement may have created the constraint that makes the code correct.
+      if (error != null && replayed.test(event)) {
+        throw new SandboxException(
+            "the schema did not load from " + error,
+            "correct the script, or install production's server version and extensions on the sandbox nodes");
+      }
+    }
+    return new ServerSeed(events, replayed);
+  }
+
+  @Override
+  public synchronized void restoreObservedValues(Event recordedCommand) {
+    loadedSeed.forEachDatabase(seed -> seed.restoreObservedRows(recordedCommand));
+  }
+
+  @Override
+  public synchronized List<StoreState.Entry> snapshotEntries() {
+    List<StoreState.Entry> entries = new ArrayList<>();
+    loadedSeed.forEachDatabase(seed -> entries.addAll(seed.snapshotEntries()));
+    return entries;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (SqlServer ignored = server) {
+      for (Database database : databases.values()) {
+        database.close();
+      }
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private SqlServer startServer(SqlDialect dialect, String product) throws IOException {
+    ServerProcess process = new ServerProcess(environment.dataDirectory());
+    try {
+      return dialect == SqlDialect.POSTGRESQL
+          ? new PostgresServer(process, port)
+          : new MysqlServer(process, port, product);
+    } catch (IOException | RuntimeException e) {
+      process.close();
+      throw e;
+    }
+  }
+
+  private static SandboxException translateFailure(SQLException failure) {
+    return new SandboxException(
+        "the private database refused a statement: "
+            + requireNonNullElse(failure.getNextException(), failure).getMessage(),
+        "check that the sandbox's schema is production's, or add the table's rows to the dump in `services.NAME.databases`");
+  }
+
+  private interface DatabaseAction {
+    void applyTo(DatabaseSeed seed) throws SQLException;
+  }
+
+  private final class ServerSeed implements Seed {
+    private final List<Event> events;
+    private final Predicate<Event> replayed;
+    private final Map<Database, DatabaseSeed> seeds = new HashMap<>();
+
+    ServerSeed(List<Event> events, Predicate<Event> replayed) {
+      this.events = events;
+      this.replayed = replayed;
+    }
+
+    @Override
+    public void resetStores() {
+      synchronized (SqlStore.this) {
+        loadedSeed = this;
+        forEachDatabase(DatabaseSeed::resetDatabase);
+      }
+    }
+
+    @Override
+    public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+      List<UnknownRead> reads = new ArrayList<>();
+      forEachDatabase(seed -> reads.addAll(seed.findUnknownReads(runEvents)));
+      return reads;
+    }
+
+    @Override
+    public List<Event> resolveAccesses(List<Event> runEvents) {
+      Map<EventId, Set<Access>> accesses = new HashMap<>();
+      forEachDatabase(seed -> accesses.putAll(seed.resolveAccesses(runEvents)));
+      return runEvents.stream()
+          .map(
+              event ->
+                  accesses.containsKey(event.getId())
+                      ? event.withAccesses(List.copyOf(accesses.get(event.getId())))
+                      : event)
+          .toList();
+    }
+
+    void forEachDatabase(DatabaseAction action) {
+      synchronized (SqlStore.this) {
+        try {
+          for (Database database : databases.values()) {
+            action.applyTo(
+                seeds.computeIfAbsent(
+                    database, unused -> new DatabaseSeed(database, events, replayed)));
+          }
+        } catch (SQLException e) {
+          throw translateFailure(e);
+        }
+      }
+    }
+  }
+}

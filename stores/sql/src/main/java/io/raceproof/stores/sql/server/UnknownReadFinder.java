@@ -1,0 +1,276 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.stores.sql.model.StatementModel;
+import io.raceproof.stores.sql.model.StatementModel.Kind;
+import io.raceproof.stores.sql.model.TableScan;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Finds the statements of one run whose results the recording does not support. */
+final class UnknownReadFinder {
+
+  private final Database database;
+  private final RecordedState state;
+  private final List<BoundStatement> recorded;
+  private final ConstraintCheck constraints;
+  private final RowKnowledge knowledge;
+  private final List<UnknownRead> reads = new ArrayList<>();
+
+  UnknownReadFinder(Database database, RecordedState state, List<BoundStatement> recorded) {
+    this.database = database;
+    this.state = state;
+    this.recorded = recorded;
+    knowledge = new RowKnowledge(database, state, recorded);
+    constraints = new ConstraintCheck(database, recorded, state.getReplayedStatements());
+  }
+
+  List<UnknownRead> findUnknownReads(List<BoundStatement> run) throws SQLException {
+    for (BoundStatement statement : run) {
+      if (statement.requestKind().executesStatements()) {
+        checkServer(statement);
+        checkSchema(statement);
+
+        checkFirstResult(statement);
+        statement.listReadScans().forEach(scan -> checkScan(statement, scan));
+        if (statement.getModel().kind().isWrite() && !statement.scans().isEmpty()) {
+          checkConstraints(statement);
+          if (statement.getResult().hasAffectedRows()) {
+            knowledge.addWrite(statement);
+          }
+        }
+      }
+    }
+    return reads;
+  }
+
+  private void checkServer(BoundStatement statement) {
+    if (recorded.stream().map(other -> other.session().server().networkId()).distinct().count()
+        > 1) {
+      addRead(
+          statement,
+          "",
+          "the requests reached the database over loopback on different machines, so they may not share a server",
+          "if they share one, address it by an IP address that is not loopback");
+    }
+    List<SqlSession.Setting> actual = statement.session().server().settings();
+    recorded.stream()
+        .filter(
+            other -> other.event().origin().service().equals(statement.event().origin().service()))
+        .map(other -> other.session().server().settings())
+        .findFirst()
+        .filter(expected -> !expected.equals(actual))
+        .ifPresent(
+            expected ->
+                addRead(
+                    statement,
+                    "",
+                    "the private database server runs with "
+                        + actual
+                        + ", production with "
+                        + expected,
+                    "install production's version of the server on the sandbox nodes, and restart them"));
+  }
+
+  /**
+   * Without a model, only the recorded result shows that a statement found the rows that it needs.
+   */
+  private void checkSchema(BoundStatement statement) {
+    SqlResult result = statement.getResult();
+    boolean modeled =
+        statement.getModel().kind() != Kind.UNPARSED
+            && statement.scans().size() == statement.getModel().scans().size();
+    if (knowledge
+        .streamRepetitions(statement)
+        .anyMatch(other -> other.getResult().equals(result))) {
+      return;
+    }
+    if (result.errorState().startsWith("42")) {
+      addRead(
+          statement,
+          "",
+          "`"
+              + statement.execution().statement()
+              + "` failed in the sandbox with SQLSTATE "
+              + result.errorState(),
+          describeRemedy(statement, "a current dump of the schema"));
+    } else if (!modeled) {
+      addRead(
+          statement,
+          "",
+          "the rows that `"
+              + statement.execution().statement()
+              + "` reads are unknown, because it uses a view, a stored routine or unsupported syntax",
+          "query the tables directly");
+    } else if (result.errorState().matches("22...|23(?!505)...")
+        && statement.scans().stream()
+            .anyMatch(
+                scan ->
+                    knowledge
+                        .findUnknownColumn(scan, statement.getModel()::assignsColumn)
+                        .isPresent())) {
+      addRead(
+          statement,
+          "",
+          "`"
+              + statement.execution().statement()
+              + "` violated a constraint on values that the recording does not show",
+          describeRemedy(statement, "a dump with rows"));
+    }
+  }
+
+  /**
+   * The query from which the seed first learned of its tables must give its recorded result until
+   * the run changes them.
+   */
+  private void checkFirstResult(BoundStatement query) {
+    if (query.getModel().kind() != Kind.SELECT
+        || query.scans().stream()
+            .anyMatch(scan -> knowledge.streamWrites(scan.table()).findAny().isPresent())
+        || query.getModel().traits().contains(StatementModel.Trait.LOCKING)) {
+      return;
+    }
+    state
+        .findFirstStatement(query)
+        .filter(
+            first ->
+                first.event().getId().equals(query.event().getId())
+                    && first.execution().statement().equals(query.execution().statement()))
+        .filter(
+            first ->
+                !first.getResult().truncated()
+                    && !describeWithoutTimes(first.getResult())
+                        .equals(describeWithoutTimes(query.getResult())))
+        .ifPresent(
+            first ->
+                addRead(
+                    query,
+                    "",
+                    "no rows derived from the recording give `"
+                        + query.execution().statement()
+                        + "` its recorded result",
+                    describeRemedy(query, "a dump with the rows that it reads")));
+  }
+
+  /** A query may return the server's clock. */
+  private static String describeWithoutTimes(SqlResult result) {
+    return result.rows().stream()
+        .map(
+            row ->
+                row.stream()
+                    .filter(cell -> cell.type() != SqlValue.Type.TIMESTAMP)
+                    .map(SqlValue::toKeyText)
+                    .toList()
+                    .toString())
+        .sorted()
+        .toList()
+        .toString();
+  }
+
+  private void checkConstraints(BoundStatement write) throws SQLException {
+    constraints
+        .findDifference(write)
+        .or(() -> constraints.findMissingRefusal(write, knowledge.getWrites()))
+        .ifPresent(
+            reason ->
+                addRead(write, "", reason, describeRemedy(write, "a current dump of the schema")));
+  }
+
+  private void checkScan(BoundStatement statement, BoundScan scan) {
+    List<BoundStatement> repetitions =
+        knowledge
+            .streamRepetitions(statement)
+            .filter(other -> other.scans().stream().anyMatch(otherScan -> otherScan.covers(scan)))
+            .toList();
+    String key = scan.table().formatPredicateKey(scan.getEqualities());
+    if (repetitions.isEmpty()
+        && !knowledge.isUniquenessProbe(statement)
+        && !scan.splitAlternatives().stream().allMatch(knowledge::areRowsKnown)) {
+      addRead(
+          statement,
+          key,
+          "the recording does not show the rows " + key,
+          describeRemedy(statement, "a dump with the rows of " + scan.table().name()));
+      return;
+    }
+    // Placeholders reproduce a recorded filter or aggregate, but are not values to return.
+    boolean filterReproduced =
+        repetitions.stream()
+            .anyMatch(
+                other ->
+                    !statement.getModel().kind().isWrite()
+                        || other.getResult().hasAffectedRows()
+                            == statement.getResult().hasAffectedRows());
+    boolean valuesReproduced =
+        !repetitions.isEmpty()
+            && (repetitions.stream()
+                    .anyMatch(
+                        other ->
+                            !other.getResult().truncated()
+                                && other.getResult().equals(statement.getResult()))
+                || statement.getModel().isAggregate()
+                || statement.getModel().outputs().stream()
+                    .anyMatch(output -> output.form() == StatementModel.Output.Form.BALANCE)
+                || scan.scan().role() == TableScan.Role.SUBQUERY);
+    knowledge
+        .findUnknownColumn(
+            scan,
+            column ->
+                (!filterReproduced && scan.scan().filterColumns().contains(column))
+                    || (!valuesReproduced && scan.scan().returnsColumn(column)))
+        .ifPresent(
+            column ->
+                addRead(
+                    statement,
+                    key,
+                    "the recording does not show column " + column + " of " + key,
+                    describeRemedy(statement, "a dump with the rows of " + scan.table().name())));
+    if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
+        && knowledge
+            .streamWrites(scan.table())
+            // A query over a time window misses an inserted row in every order alike, but a lease
+            // that looks expired is taken.
+            .filter(
+                write ->
+                    statement.getModel().kind().isWrite() || write.getModel().kind() != Kind.INSERT)
+            .anyMatch(write -> storesServiceTime(write, scan))) {
+      addRead(
+          statement,
+          key,
+          "`"
+              + statement.execution().statement()
+              + "` compares the service's replayed clock with the database's real clock",
+          "take both times from one clock");
+    }
+  }
+
+  private static boolean storesServiceTime(BoundStatement write, BoundScan scan) {
+    List<SqlValue> values = write.execution().statement().values();
+    String[] columns = write.getModel().listSlotColumns(values.size());
+    return IntStream.range(0, values.size())
+        .anyMatch(
+            index ->
+                values.get(index).type() == SqlValue.Type.TIMESTAMP
+                    && scan.scan().filterColumns().contains(columns[index]));
+  }
+
+  private String describeRemedy(BoundStatement statement, String content) {
+    return "set `services."
+        + statement.event().origin().service()
+        + ".databases."
+        + database.getIdentity().database()
+        + "` to "
+        + content;
+  }
+
+  private void addRead(BoundStatement statement, String key, String reason, String remedy) {
+    reads.add(
+        new UnknownRead(
+            statement.event().getId(), database.createResource(key, ""), false, reason, remedy));
+  }
+}

@@ -1,0 +1,2 @@
+/** The private SQL server of a sandbox, and its initial state. */
+package io.raceproof.stores.sql.server;

@@ -1,0 +1,177 @@
+package io.raceproof.stores.sql.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.stores.sql.model.SqlRequest.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SqlClassifierTest {
+  private static final SqlResult ONE_ROW = SqlResult.ofUpdateCount(1);
+  private final SqlClassifier classifier = new SqlClassifier("postgresql://10.0.0.1:5432/shop");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      UPDATE stock SET n = 4 WHERE id = 7 | WRITE stock:id=7
+      update `Stock` s set s.n = s.n - 1 where s.id = '7' | INCREMENT stock:id=7
+      UPDATE stock SET n = n - 1 WHERE id = 7.0 AND n >= 1 | CLAIM stock:id=7
+      UPDATE stock SET n = 4, version = 3 WHERE id = 7 AND version = 2 | CLAIM stock:id=7
+      UPDATE stock SET n = greatest(n - 1, 0) WHERE 7 = id | UPDATE stock:id=7
+      DELETE FROM shop.lines WHERE cart_id IN (1, 2) AND status = 'x' | DELETE lines:cart_id=1; DELETE lines:cart_id=2
+      INSERT INTO uses (code, status, at) VALUES ('A', 'new', now()), ('B', 'new', now()) | APPEND uses:code=A; APPEND uses:code=B
+      INSERT INTO uses (code) VALUES ('A') | APPEND uses:code=A
+      INSERT INTO uses SET code = 'A' | APPEND uses:code=A
+      INSERT IGNORE INTO uses (code) VALUES ('A') | CLAIM uses:code=A
+      INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A
+      INSERT INTO t (id, total) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = t.total + EXCLUDED.total | INCREMENT t:id=1
+      INSERT INTO t (id, total) VALUES (1, 2) ON DUPLICATE KEY UPDATE total = VALUES(total) | WRITE t:id=1
+      REPLACE INTO t (id, total) VALUES (1, 2) | WRITE t:id=1
+      INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A
+      SELECT EXISTS (SELECT 1 FROM users WHERE lower(email) = lower('a@b')) | READ users:email=a@b
+      SELECT coalesce(sum(amount), 0) FROM ledger WHERE account_id = 3 AND at > now() - interval '1 day' | READ ledger:account_id=3
+      SELECT * FROM jobs WHERE status = 'new' LIMIT 1 FOR UPDATE SKIP LOCKED | READ jobs:*
+      select s1_0.n from stock s1_0 where s1_0.id=7 for no key update of s1_0 | READ stock:id=7
+      select n from stock where id=7 lock in share mode | READ stock:id=7
+      select u.id from users u where u.name='a' fetch first 1 rows only | READ users:name=a
+      SELECT l.sku FROM orders o JOIN lines l ON l.order_id = o.id WHERE o.id = 9 | READ orders:id=9; READ lines:order_id=9
+      UPDATE stock SET number = number - 1 WHERE uuid = 'a'::uuid | INCREMENT stock:uuid=a
+      INSERT INTO returns (key, year) VALUES ('a', 2027) | APPEND returns:key=a; APPEND returns:year=2027
+      SELECT year(at), extract(year from at) FROM settings WHERE key = cast('a' as uuid) AND at > now() - interval 1 year FOR KEY SHARE | READ settings:key=a
+      SELECT n FROM stock WHERE (id = 1 OR id = 2) | READ stock:id=1; READ stock:id=2
+      SELECT n FROM stock WHERE id = 1 OR sku = 2 | READ stock:*
+      SELECT n FROM stock WHERE BINARY sku = 'a' | READ stock:sku=a
+      SELECT n FROM t WHERE (a, b) IN ((1, 2)) | READ t:a=1,b=2; READ t:a=1; READ t:b=2
+      INSERT INTO t () VALUES () | APPEND t:*
+      """)
+  void classifiesStatement(String sql, String expected) {
+    assertThat(String.join("; ", classify(Kind.AUTOCOMMIT, sql, ONE_ROW))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      CALL reserve(1) | UNPARSED
+      {call reserve(?)} | UNPARSED
+      SELECT reserve(1) | UNPARSED
+      UPDATE a SET n = 1; UPDATE b SET n = 1 | UNPARSED
+      UPDATE a JOIN b ON a.id = b.id SET b.n = 1 | UNPARSED
+      WITH moved AS (DELETE FROM a RETURNING *) SELECT * FROM moved | UNPARSED
+      SELECT FROM WHERE ( | UNPARSED
+      /* ping */ SELECT 1; | SESSION
+      SELECT LAST_INSERT_ID() AS id, @@identity, 'x' FROM dual | SESSION
+      select nextval('orders_seq') | SEQUENCE
+      SELECT pg_advisory_xact_lock(?) | SELECT
+      ROLLBACK TO SAVEPOINT a | ROLLBACK_TO_SAVEPOINT
+      """)
+  void recognizesStatementKind(String sql, StatementModel.Kind expected) {
+    assertThat(createExecution(sql, ONE_ROW).model().kind()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "where l.id=1,INNER",
+    "and l.id=1,OUTER",
+    "where l.id is null,OUTER",
+    "where b.id=1,OUTER",
+    "where seat=1,OUTER"
+  })
+  void filterOnTheOptionalSideMakesAJoinInner(String filter, TableScan.Role expected) {
+    String sql =
+        "select count(b.id) from booking b left join lesson l on l.id=b.lesson_id " + filter;
+
+    assertThat(createExecution(sql, ONE_ROW).model().scans().get(1).role()).isEqualTo(expected);
+  }
+
+  @Test
+  void writeTakesEffectAtCommit() {
+    String sql = "UPDATE stock SET n = 4 WHERE id = 7";
+    assertThat(classify(Kind.EXECUTE, sql, ONE_ROW)).isEmpty();
+    assertThat(classify(Kind.COMMIT, sql, ONE_ROW)).containsExactly("WRITE stock:id=7");
+    assertThat(classify(Kind.ROLLBACK, sql, ONE_ROW)).containsExactly("FAILED_CLAIM stock:id=7");
+    assertThat(classify(Kind.COMMIT, sql, SqlResult.ofError("40001")))
+        .containsExactly("FAILED_CLAIM stock:id=7");
+  }
+
+  @Test
+  void rowReadByOneColumnConflictsWithUpdateByPrimaryKey() {
+    var row =
+        new SqlResult(
+            "",
+            -1,
+            false,
+            List.of("id", "n"),
+            List.of(List.of(SqlValue.ofNumber(7), SqlValue.ofNumber(5))));
+    assertThat(classify(Kind.AUTOCOMMIT, "SELECT * FROM stock WHERE sku = 'A'", row))
+        .containsExactly("READ stock:sku=A", "READ stock:id=7");
+    assertThat(classify(Kind.AUTOCOMMIT, "UPDATE stock SET n = 4 WHERE id = 7", ONE_ROW))
+        .containsExactly("WRITE stock:id=7", "WRITE stock:sku=A");
+  }
+
+  @Test
+  void insertWritesOnlyTheCheckedPredicateThatItMatches() {
+    classify(Kind.AUTOCOMMIT, "SELECT count(*) FROM seats WHERE show_id = 5 AND seat = 3", ONE_ROW);
+    assertThat(
+            classify(Kind.AUTOCOMMIT, "INSERT INTO seats (show_id, seat) VALUES (5, 3)", ONE_ROW))
+        .contains("APPEND seats:seat=3,show_id=5");
+    assertThat(
+            classify(Kind.AUTOCOMMIT, "INSERT INTO seats (show_id, seat) VALUES (5, 4)", ONE_ROW))
+        .containsExactly("APPEND seats:seat=4", "APPEND seats:show_id=5");
+  }
+
+  @Test
+  void templateSeparatesLiteralsFromCommentsAndNames() {
+    SqlStatement statement =
+        SqlTemplate.of(
+                "SELECT \"c1\" -- why?\r\n FROM t2 WHERE a = 'it''s?' AND b = ? AND c = $x$'$x$ AND d = 1.50;",
+                SqlDialect.POSTGRESQL)
+            .bindParameters(List.of(SqlValue.ofNumber(8)));
+    assertThat(statement.template())
+        .isEqualTo("SELECT \"c1\" FROM t2 WHERE a = '?' AND b = ? AND c = '?' AND d = ?");
+    assertThat(statement.values())
+        .extracting(SqlValue::text)
+        .containsExactly("it's?", "8", "'", "1.50");
+  }
+
+  @Test
+  void encodingPreservesSeparatorsInValues() {
+    List<SqlValue> values =
+        List.of(
+            SqlValue.ofText("a\tb\n" + LineWriter.ESCAPE),
+            SqlValue.NULL,
+            SqlValue.ofArray(List.of(SqlValue.ofText("\t"), SqlValue.ofNumber(1))));
+    var request = new SqlRequest(Kind.COMMIT, List.of(new SqlStatement("?, ?, ?", values)));
+    assertThat(SqlRequest.fromBytes(request.toBytes())).isEqualTo(request);
+    List<SqlResult> results =
+        List.of(
+            new SqlResult("", -1, true, List.of("a", "", "c"), List.of(values)),
+            SqlResult.ofError("40001"));
+    assertThat(SqlResult.decodeAll(SqlResult.encodeAll(results))).isEqualTo(results);
+  }
+
+  private List<String> classify(Kind kind, String sql, SqlResult result) {
+    return classifier.classifyRequest(kind, List.of(createExecution(sql, result))).stream()
+        .map(access -> access.type() + " " + access.resource().key())
+        .toList();
+  }
+
+  private static Execution createExecution(String sql, SqlResult result) {
+    SqlStatement statement = SqlTemplate.of(sql, SqlDialect.MYSQL).bindParameters(List.of());
+    return new Execution(statement, StatementParser.parseTemplate(statement.template()), result);
+  }
+
+  @Test
+  void everyValueOfAKeyIsAnIdInItsPattern() {
+    assertThat(KeyPattern.inferPattern("seats:name=Lee, Ann,show_id=5"))
+        .isEqualTo("seats:name={},show_id={}");
+  }
+}

@@ -1,0 +1,2 @@
+/** Compares a recorded history with each promise. */
+package io.raceproof.faulttest.check;

@@ -1,0 +1,2 @@
+/** The cluster under test and its faults. */
+package io.raceproof.faulttest.cluster;

@@ -1,0 +1,2 @@
+/** Disk fault injection. */
+package io.raceproof.faulttest.disk;

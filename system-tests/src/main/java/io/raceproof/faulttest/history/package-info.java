@@ -1,0 +1,2 @@
+/** The record of what emitters sent and received. */
+package io.raceproof.faulttest.history;

@@ -1,0 +1,2 @@
+/** Emitters and traffic of the fault test. */
+package io.raceproof.faulttest.load;

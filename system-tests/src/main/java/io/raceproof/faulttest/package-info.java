@@ -1,0 +1,2 @@
+/** Checks the promises on real processes under faults. */
+package io.raceproof.faulttest;

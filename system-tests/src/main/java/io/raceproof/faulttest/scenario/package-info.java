@@ -1,0 +1,2 @@
+/** Fault schedules. */
+package io.raceproof.faulttest.scenario;

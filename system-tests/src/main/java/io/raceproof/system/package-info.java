@@ -1,0 +1,2 @@
+/** Fixtures for process-level tests. */
+package io.raceproof.system;
