@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.ConsumedValue.Source;
 import io.raceproof.protocol.gate.TaskValues;
+import io.raceproof.protocol.run.Perturbation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ final class TaskValueSource {
   private static final long UUID_RANDOM_BITS = 0x3FFF_FFFF_FFFF_0FFFL;
 
   private final long seed;
-  private final boolean perturbed;
+  private final Perturbation perturbation;
   private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
   private final Map<Caller, Long> derivedCounts = new HashMap<>();
   private long epochNanos;
@@ -42,7 +43,7 @@ final class TaskValueSource {
 
   TaskValueSource(long seed, TaskValues values) {
     this.seed = seed;
-    perturbed = values.perturbed();
+    perturbation = values.perturbation();
     epochNanos = values.epochNanos();
     monotonicNanos = values.monotonicNanos();
     for (ConsumedValue value : values.recorded()) {
@@ -55,14 +56,14 @@ final class TaskValueSource {
 
   synchronized long supplyValue(Source source, int callerHash) {
     long value = takeValue(source, callerHash);
-    if (!perturbed) {
+    if (perturbation == Perturbation.NONE) {
       return value;
     }
     return switch (source) {
       case EPOCH_NANOS, MONOTONIC_NANOS ->
           value + PERTURBED_OFFSET_NANOS + PERTURBED_TICK_NANOS * readingCount++;
-      case RANDOM_BITS -> ~value;
-      case UUID_BITS -> value ^ UUID_RANDOM_BITS;
+      case RANDOM_BITS -> perturbation == Perturbation.ALL ? ~value : value;
+      case UUID_BITS -> perturbation == Perturbation.ALL ? value ^ UUID_RANDOM_BITS : value;
     };
   }
 

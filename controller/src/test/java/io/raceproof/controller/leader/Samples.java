@@ -24,6 +24,7 @@ import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Outcome;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
@@ -100,7 +101,11 @@ final class Samples {
     return new Verdict.Confirmed(
         new Proof(
             new Diagnosis(
-                Harm.LOST_UPDATE, key + " lost an update", List.of(key), List.of(rootCauses)),
+                Harm.LOST_UPDATE,
+                Severity.HIGH,
+                key + " lost an update",
+                List.of(key),
+                List.of(rootCauses)),
             evidence,
             List.of(),
             List.of(),

@@ -62,7 +62,10 @@ class JavaSerializationTest {
 
   @Test
   void namesAKeyWithoutTheLibrariesThatTheAgentLacks() throws Exception {
-    URL[] classPath = {DisplayText.class.getProtectionDomain().getCodeSource().getLocation()};
+    URL[] classPath = {
+      DisplayText.class.getProtectionDomain().getCodeSource().getLocation(),
+      Bytes.class.getProtectionDomain().getCodeSource().getLocation()
+    };
     try (URLClassLoader loader = new URLClassLoader(classPath, null)) {
       Class<?> bytesType = loader.loadClass(Bytes.class.getName());
       Object key =

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.finding;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A harm and its cause.
@@ -11,4 +12,9 @@ import java.util.List;
  *     instances and concrete keys. Proofs that share a key belong to one finding
  */
 public record Diagnosis(
-    Harm harm, String summary, List<String> resources, List<String> rootCauses) {}
+    Harm harm, Severity severity, String summary, List<String> resources, List<String> rootCauses) {
+  /** Release 0.1.0 stored no {@code severity}. */
+  public Diagnosis {
+    severity = Objects.requireNonNullElse(severity, Severity.HIGH);
+  }
+}

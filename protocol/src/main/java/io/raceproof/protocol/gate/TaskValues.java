@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.run.Perturbation;
 import java.util.List;
 
 /**
@@ -11,17 +12,17 @@ import java.util.List;
  *
  * @param epochNanos the wall clock when the task starts, for readings beyond {@code recorded}
  * @param monotonicNanos the monotonic clock at the same instant
- * @param perturbed whether the task gets other values than it otherwise would
+ * @param perturbation which values are altered
  */
 public record TaskValues(
-    long epochNanos, long monotonicNanos, List<ConsumedValue> recorded, boolean perturbed) {
+    long epochNanos, long monotonicNanos, List<ConsumedValue> recorded, Perturbation perturbation) {
   public static TaskValues decode(Bytes bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new TaskValues(
         reader.readLong(),
         reader.readLong(),
         ConsumedValue.decodeAll(reader.readBytes()),
-        reader.readBoolean());
+        reader.readEnum(Perturbation.values()));
   }
 
   public Bytes encode() {
@@ -29,7 +30,7 @@ public record TaskValues(
     writer.writeLong(epochNanos);
     writer.writeLong(monotonicNanos);
     writer.writeBytes(ConsumedValue.encodeAll(recorded));
-    writer.writeBoolean(perturbed);
+    writer.writeEnum(perturbation);
     return writer.toBytes();
   }
 }

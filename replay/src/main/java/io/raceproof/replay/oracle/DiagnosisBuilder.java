@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.finding.Severity;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +132,8 @@ final class DiagnosisBuilder {
       rootCauses.add(site.service() + " " + formatLocation(site, site.frames()));
     }
     return new Judgment.Harmful(
-        new Diagnosis(harm, summary, List.copyOf(resources), List.copyOf(rootCauses)),
+        new Diagnosis(
+            harm, Severity.HIGH, summary, List.copyOf(resources), List.copyOf(rootCauses)),
         Map.copyOf(marks));
   }
 

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.oracle.HarmOracle;
@@ -176,7 +177,7 @@ final class Exploration {
   private Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
     if (options.reuse == ProcessReuse.SCREENING) {
       runner
-          .executeProbe(schedule.withPerturbation())
+          .executeProbe(schedule.withPerturbation(Perturbation.ALL))
           .ifPresent(run -> references.addRepetition(suspect, run));
       references.repeatRuns();
       if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -122,7 +123,9 @@ final class ReferenceRuns {
       referencesRepeated = true;
       for (RunResult original : resultsByOrder.values()) {
         runner
-            .executeProbe(Schedule.ofReference(original.run().actorOrder()).withPerturbation())
+            .executeProbe(
+                Schedule.ofReference(original.run().actorOrder())
+                    .withPerturbation(Perturbation.ALL))
             .ifPresent(perturbed -> addRepetition(original, perturbed));
       }
     }

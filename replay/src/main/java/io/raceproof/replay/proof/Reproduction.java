@@ -2,6 +2,7 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.schedule.RunContext;
@@ -59,7 +60,7 @@ final class Reproduction {
       runner.checkFidelity();
     }
     requireHarm(runner.execute(schedule), diagnosis);
-    Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation());
+    Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation(Perturbation.ALL));
     RunResult third = runner.executeForReport(schedule, needsRestart(diagnosis));
     requireHarm(third, diagnosis);
 

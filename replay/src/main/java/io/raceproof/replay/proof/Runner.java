@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
@@ -52,7 +53,10 @@ final class Runner {
   Optional<Run> executeProbe(Schedule schedule) throws IOException {
     try {
       return Optional.of(
-          (schedule.perturbed() ? execute(schedule, false) : execute(schedule)).run());
+          (schedule.perturbation() != Perturbation.NONE
+                  ? execute(schedule, false)
+                  : execute(schedule))
+              .run());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Optional.empty();

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.oracle.Remedies;
@@ -63,7 +64,7 @@ final class CallMoves {
             call,
             counterpart,
             StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
-    if (schedule.perturbed()) {
+    if (schedule.perturbation() != Perturbation.NONE) {
       // The perturbation alters generated arguments, but the run must follow its original.
       reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
     } else if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))

@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
 import java.io.IOException;
@@ -56,7 +57,7 @@ public final class PathProbe {
       throws IOException {
     Testbed testbed = context.testbed();
     context.seed().resetStores();
-    testbed.beginRun(context.plan().recording().listTraces(), false);
+    testbed.beginRun(context.plan().recording().listTraces(), Perturbation.NONE);
     try {
       testbed.injectEntry(replaceSegment(root, word));
       for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.OutsideOrder;
 import java.util.List;
@@ -9,25 +10,25 @@ import java.util.List;
  * Whenever the chosen actor is blocked, the next one in {@code actorOrder} takes one step.
  *
  * @param actorOrder the actors that take part
- * @param perturbed whether the actors consume altered clock readings and random values
+ * @param perturbation which clock readings and random values are altered
  * @param alteredEntries replace the seed's entries
  */
 public record Schedule(
     Mode mode,
     List<Segment> segments,
     List<Integer> actorOrder,
-    boolean perturbed,
+    Perturbation perturbation,
     List<StoreState.Entry> alteredEntries) {
   public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
-    this(mode, segments, actorOrder, false, List.of());
+    this(mode, segments, actorOrder, Perturbation.NONE, List.of());
   }
 
-  public Schedule withPerturbation() {
-    return new Schedule(mode, segments, actorOrder, true, alteredEntries);
+  public Schedule withPerturbation(Perturbation replacement) {
+    return new Schedule(mode, segments, actorOrder, replacement, alteredEntries);
   }
 
   public Schedule withAlteredEntry(StoreState.Entry entry) {
-    return new Schedule(mode, segments, actorOrder, perturbed, List.of(entry));
+    return new Schedule(mode, segments, actorOrder, perturbation, List.of(entry));
   }
 
   public static Schedule ofReference(List<Integer> actorOrder) {

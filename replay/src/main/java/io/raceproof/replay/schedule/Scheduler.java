@@ -31,7 +31,7 @@ public final class Scheduler {
     for (StoreState.Entry entry : schedule.alteredEntries()) {
       context.stores().replaceEntry(entry);
     }
-    context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbed());
+    context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
       RunLog log = new RunLog(context.plan().actors(), context.counterparts());
       MoveFinder finder = new MoveFinder(context, schedule, log);

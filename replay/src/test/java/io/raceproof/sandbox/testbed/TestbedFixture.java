@@ -23,6 +23,7 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.io.JdkTools;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -72,7 +73,7 @@ final class TestbedFixture {
 
   void beginNextRun(Trace... recordedTraces) {
     testbed.endRun();
-    testbed.beginRun(List.of(recordedTraces), false);
+    testbed.beginRun(List.of(recordedTraces), Perturbation.NONE);
   }
 
   void injectRequest(Origin origin, long traceId, String uri) {

@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.sandbox.router.LoopbackServer;
 import io.raceproof.sandbox.router.Router;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
@@ -38,7 +39,7 @@ public final class LocalTestbed implements Testbed {
   private final Router router;
   private final Stepper stepper;
   private Set<Origin> origins = Set.of();
-  private volatile RunState run = new RunState(List.of(), false, waits::allocateGateId);
+  private volatile RunState run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId);
 
   public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
 
@@ -146,8 +147,8 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
-  public void beginRun(List<Trace> recordedTraces, boolean perturbed) {
-    run = new RunState(recordedTraces, perturbed, waits::allocateGateId);
+  public void beginRun(List<Trace> recordedTraces, Perturbation perturbation) {
+    run = new RunState(recordedTraces, perturbation, waits::allocateGateId);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
       process.requireAlive();
@@ -246,7 +247,7 @@ public final class LocalTestbed implements Testbed {
     }
     stepper.finishRun().forEach(ServiceProcess::kill);
     run.listCalls().forEach(call -> call.fail(Completion.FAILED));
-    run = new RunState(List.of(), false, waits::allocateGateId);
+    run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId);
     startMissingProcesses();
   }
 

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,9 +36,9 @@ final class RunState {
   private long progressCount;
   private long arrivalCount;
 
-  RunState(List<Trace> recordedTraces, boolean perturbed, LongSupplier gateIds) {
+  RunState(List<Trace> recordedTraces, Perturbation perturbation, LongSupplier gateIds) {
     this.gateIds = gateIds;
-    values = new ValueSupplier(recordedTraces, perturbed);
+    values = new ValueSupplier(recordedTraces, perturbation);
     addresses = new RecordedAddresses(recordedTraces);
   }
 

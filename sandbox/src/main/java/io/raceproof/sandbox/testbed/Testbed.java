@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Perturbation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,9 +57,9 @@ public interface Testbed {
   /**
    * Begins a run. An entry that is started from a recorded one consumes the clock and random values
    * that {@code recordedTraces} hold for it, then values derived from its trace id, path and start
-   * time. With {@code perturbed}, each of those values is altered.
+   * time. {@code perturbation} alters those values.
    */
-  void beginRun(List<Trace> recordedTraces, boolean perturbed);
+  void beginRun(List<Trace> recordedTraces, Perturbation perturbation);
 
   /**
    * Starts a recorded HTTP entry, at any depth of its trace, or a recorded job run, in the process

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.TaskValues;
+import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ValueSupplier {
   private final List<Event> recordedEvents;
-  private final boolean perturbed;
+  private final Perturbation perturbation;
 
   /** By the id of the task's path. */
   private final Map<EventId, List<ConsumedValue>> unusedValues = new HashMap<>();
@@ -33,8 +34,8 @@ final class ValueSupplier {
 
   private final Map<Long, Long> sleptNanosByTrace = new HashMap<>();
 
-  ValueSupplier(List<Trace> recordedTraces, boolean perturbed) {
-    this.perturbed = perturbed;
+  ValueSupplier(List<Trace> recordedTraces, Perturbation perturbation) {
+    this.perturbation = perturbation;
     recordedEvents =
         recordedTraces.stream()
             .flatMap(trace -> trace.events().stream())
@@ -83,7 +84,7 @@ final class ValueSupplier {
                 epochNanos,
                 epochNanos + estimateMonotonicOffset(entry.origin()),
                 values == null ? List.of() : values,
-                perturbed));
+                perturbation));
       }
     }
     return Optional.empty();

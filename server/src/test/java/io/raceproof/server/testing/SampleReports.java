@@ -27,6 +27,7 @@ import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Outcome;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.StubbedCall;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
@@ -139,6 +140,7 @@ public final class SampleReports {
     return new Proof(
         new Diagnosis(
             Harm.LOST_UPDATE,
+            Severity.HIGH,
             key + " ended at 9 instead of 7",
             List.of(key),
             List.of("cause of " + key)),

@@ -1,0 +1,16 @@
+package io.raceproof.protocol.witness;
+
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import java.util.List;
+
+/** Supplies recorded examples of the code in the fleet that uses a key. */
+public interface ReaderSource {
+  ReaderSource NONE = keys -> List.of();
+
+  /**
+   * Returns one whole trace for each endpoint, consumer or job that reads a key of the same pattern
+   * or table as one of {@code keys}, and for each job that writes one.
+   */
+  List<Trace> findReaders(List<Resource> keys);
+}
