@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -51,13 +52,27 @@ public final class JavaSerialization {
    * needs Jackson, so the agent must not call it.
    */
   public static Bytes convertToJson(Bytes value) {
+    return renderStream(value, false);
+  }
+
+  /** As {@link #convertToJson}, with each object's {@code @class} and with quotes at the root. */
+  public static Bytes convertToTypedJson(Bytes value) {
+    return renderStream(value, true);
+  }
+
+  /** Returns the strings, byte arrays and integer fields of {@code stream} in stream order. */
+  public static List<StreamValue> listValues(byte[] stream) {
+    return new ObjectStreamParser(stream).listValues();
+  }
+
+  private static Bytes renderStream(Bytes value, boolean typed) {
     if (!hasHeader(value.unwrap())) {
       return value;
     }
     try {
       Object root = new ObjectStreamParser(value.unwrap()).readRoot();
       return Bytes.ofUtf8(
-          new ObjectRenderer(MAX_EXPANSION_FACTOR * value.length()).renderDocument(root));
+          new ObjectRenderer(MAX_EXPANSION_FACTOR * value.length(), typed).renderDocument(root));
     } catch (IOException
         | DateTimeException
         | NumberFormatException

@@ -38,14 +38,17 @@ final class ObjectRenderer {
   /** Shared references are expanded, which could otherwise take exponential space. */
   private long remainingSize;
 
-  ObjectRenderer(long maxSize) {
+  private final boolean typed;
+
+  ObjectRenderer(long maxSize, boolean typed) {
+    this.typed = typed;
     remainingSize = maxSize;
   }
 
   /** A string or time at the root has no quotes, like a value stored as plain text. */
   String renderDocument(@Nullable Object root) throws IOException {
     JsonNode document = renderValue(root);
-    return document.isTextual() ? document.asText() : document.toString();
+    return document.isTextual() && !typed ? document.asText() : document.toString();
   }
 
   private JsonNode renderValue(@Nullable Object value) throws IOException {
@@ -97,7 +100,7 @@ final class ObjectRenderer {
         return NODES.textNode(
             name.equals("java.time.Ser")
                 ? formatTemporal(data)
-                : Instant.ofEpochMilli(data.readLong()).toString());
+                : readDate(data, fields).toString());
       }
     }
     if (name.startsWith("java.util.")
@@ -108,6 +111,10 @@ final class ObjectRenderer {
       return name.endsWith("Map") ? pairEntries(elements) : elements;
     }
     ObjectNode node = NODES.objectNode();
+    if (typed) {
+      remainingSize -= name.length();
+      node.put("@class", name);
+    }
     for (Map.Entry<String, @Nullable Object> field : fields.entrySet()) {
       remainingSize -= field.getKey().length();
       node.set(field.getKey(), renderValue(field.getValue()));
@@ -163,5 +170,14 @@ final class ObjectRenderer {
       }
     }
     return LocalTime.of(components[0], components[1], components[2], data.readInt());
+  }
+
+  /** A {@code java.sql.Timestamp} keeps its fraction of a second in a field. */
+  private static Instant readDate(DataInputStream data, Map<String, @Nullable Object> fields)
+      throws IOException {
+    Instant time = Instant.ofEpochMilli(data.readLong());
+    return fields.get("nanos") instanceof Integer nanos
+        ? Instant.ofEpochSecond(time.getEpochSecond(), nanos)
+        : time;
   }
 }

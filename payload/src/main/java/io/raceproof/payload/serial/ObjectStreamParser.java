@@ -7,9 +7,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.ObjectStreamConstants;
 import java.io.StreamCorruptedException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +22,20 @@ import org.jspecify.annotations.Nullable;
 final class ObjectStreamParser implements ObjectStreamConstants {
   static final int MAX_DEPTH = 64;
   private static final int HEADER_LENGTH = 4;
+  private static final int MAX_PATH_LENGTH = 4;
+  private static final int MAX_PATH_COUNT = 16;
+  private static final Pattern MAP_CLASS = Pattern.compile(".*(Map|Hashtable|Properties|CollSer)");
   private static final Object END_OF_BLOCK = new Object();
 
   private final DataInputStream input;
   private final int streamLength;
   private final List<@Nullable Object> handles = new ArrayList<>();
+  private final List<StreamValue> values = new ArrayList<>();
+  private final IdentityHashMap<Object, StreamValue> valuesByHandle = new IdentityHashMap<>();
+
+  /** The field names and map keys that lead to the content being read. */
+  private final List<String> path = new ArrayList<>();
+
   private int depth;
 
   private record Field(char typeCode, String name) {}
@@ -42,6 +54,16 @@ final class ObjectStreamParser implements ObjectStreamConstants {
         .filter(SerializedObject.class::isInstance)
         .map(SerializedObject.class::cast)
         .toList();
+  }
+
+  List<StreamValue> listValues() {
+    try {
+      readRoot();
+    } catch (IOException malformed) {
+      int start = values.isEmpty() ? HEADER_LENGTH : values.get(values.size() - 1).end();
+      values.add(new StreamValue(StreamValue.Kind.UNPARSED, start, streamLength, 0, Set.of()));
+    }
+    return values;
   }
 
   @Nullable Object readRoot() throws IOException {
@@ -66,10 +88,10 @@ final class ObjectStreamParser implements ObjectStreamConstants {
           case TC_ARRAY -> readArray(requireDescriptor());
           case TC_ENUM -> readEnum();
           case TC_CLASS -> addHandle(new SerializedObject(requireDescriptor().name()));
-          case TC_STRING -> readString(input.readUnsignedShort());
-          case TC_LONGSTRING -> readString(input.readLong());
-          case TC_BLOCKDATA -> readBytes(input.readUnsignedByte());
-          case TC_BLOCKDATALONG -> readBytes(input.readInt());
+          case TC_STRING -> readString(input.readUnsignedShort(), Short.BYTES);
+          case TC_LONGSTRING -> readString(input.readLong(), Long.BYTES);
+          case TC_BLOCKDATA -> readBlock(input.readUnsignedByte(), Byte.BYTES);
+          case TC_BLOCKDATALONG -> readBlock(input.readInt(), Integer.BYTES);
           case TC_ENDBLOCKDATA -> END_OF_BLOCK;
           default -> throw new StreamCorruptedException("unsupported type code " + typeCode);
         };
@@ -86,11 +108,11 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     for (int count = input.readUnsignedShort(); count > 0; count--) {
       Field field = new Field((char) input.readByte(), input.readUTF());
       if (field.typeCode() == 'L' || field.typeCode() == '[') {
-        readContent();
+        readSymbol();
       }
       fields.add(field);
     }
-    readAnnotations(new ArrayList<>());
+    readAnnotations(new SerializedObject(name));
     Descriptor parent = readContent() instanceof Descriptor found ? found : null;
     Descriptor descriptor =
         new Descriptor(
@@ -112,7 +134,7 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     if ((descriptor.flags() & SC_EXTERNALIZABLE) == 0) {
       readClassData(descriptor, object);
     } else {
-      readAnnotations(object.annotations);
+      readAnnotations(object);
     }
     return object;
   }
@@ -126,17 +148,45 @@ final class ObjectStreamParser implements ObjectStreamConstants {
           object.fields.containsKey(field.name())
               ? field.name() + "_".repeat(descriptor.ancestorCount())
               : field.name();
+      path.add(field.name());
       object.fields.put(name, readValue(field.typeCode()));
+      boolean bookkeeping = descriptor.name().startsWith("java.") && !name.equals("value");
+      if ((field.typeCode() == 'I' || field.typeCode() == 'J') && !bookkeeping) {
+        addValue(StreamValue.Kind.INTEGER, field.typeCode() == 'I' ? Integer.BYTES : Long.BYTES, 0);
+      }
+      path.remove(path.size() - 1);
     }
     if ((descriptor.flags() & SC_WRITE_METHOD) != 0) {
-      readAnnotations(object.annotations);
+      readAnnotations(object);
     }
   }
 
-  private void readAnnotations(List<@Nullable Object> annotations) throws IOException {
-    for (Object content = readContent(); content != END_OF_BLOCK; content = readContent()) {
-      annotations.add(content);
+  /** A map writes a block and then alternates keys and values, so a key names the next content. */
+  private void readAnnotations(SerializedObject object) throws IOException {
+    boolean map = MAP_CLASS.matcher(object.className).matches();
+    Object key = null;
+    for (int objectCount = 0; ; ) {
+      int pathLength = path.size();
+      if (map && objectCount % 2 == 1 && key instanceof StringValue name) {
+        path.add(name.text());
+      }
+      Object content = readContent();
+      path.subList(pathLength, path.size()).clear();
+      if (content == END_OF_BLOCK) {
+        return;
+      }
+      object.annotations.add(content);
+      objectCount += objectCount == 0 && content instanceof Bytes ? 0 : 1;
+      key = content;
     }
+  }
+
+  /** Reads a type's or an enum constant's name, which is not a value. */
+  private @Nullable Object readSymbol() throws IOException {
+    int valueCount = values.size();
+    Object symbol = readContent();
+    values.subList(valueCount, values.size()).clear();
+    return symbol;
   }
 
   private Object readArray(Descriptor descriptor) throws IOException {
@@ -144,7 +194,7 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     if (descriptor.name().length() < 2) {
       throw new StreamCorruptedException("not an array class: " + descriptor.name());
     } else if (descriptor.name().equals("[B")) {
-      return addHandle(readBytes(length));
+      return addHandle(readBlock(length, Integer.BYTES));
     }
     List<@Nullable Object> elements = new ArrayList<>();
     handles.add(elements);
@@ -157,7 +207,7 @@ final class ObjectStreamParser implements ObjectStreamConstants {
   private @Nullable Object readEnum() throws IOException {
     requireDescriptor();
     int handle = reserveHandle();
-    Object constantName = readContent();
+    Object constantName = readSymbol();
     handles.set(handle, constantName);
     return constantName;
   }
@@ -176,12 +226,37 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     };
   }
 
-  private StringValue readString(long length) throws IOException {
+  private StringValue readString(long length, int lengthWidth) throws IOException {
     int start = streamLength - input.available();
-    byte[] encoded = readBytes(length).unwrap();
-    return addHandle(
-        new StringValue(
-            new String(encoded, StandardCharsets.UTF_8), start, start + encoded.length));
+    Bytes encoded = readBlock(length, lengthWidth);
+    StringValue string = new StringValue(encoded.toUtf8(), start, start + encoded.length());
+    valuesByHandle.put(string, valuesByHandle.remove(encoded));
+    return addHandle(string);
+  }
+
+  private Bytes readBlock(long length, int lengthWidth) throws IOException {
+    Bytes block = readBytes(length);
+    valuesByHandle.put(block, addValue(StreamValue.Kind.BYTES, block.length(), lengthWidth));
+    return block;
+  }
+
+  /** Records the last {@code length} bytes that were read as a value. */
+  private StreamValue addValue(StreamValue.Kind kind, int length, int lengthWidth)
+      throws IOException {
+    int end = streamLength - input.available();
+    StreamValue value =
+        new StreamValue(kind, end - length, end, lengthWidth, new LinkedHashSet<>());
+    values.add(value);
+    addPath(value);
+    return value;
+  }
+
+  private void addPath(StreamValue value) {
+    if (value.paths().size() < MAX_PATH_COUNT) {
+      value
+          .paths()
+          .add(List.copyOf(path.subList(Math.max(0, path.size() - MAX_PATH_LENGTH), path.size())));
+    }
   }
 
   private Bytes readBytes(long length) throws IOException {
@@ -205,6 +280,11 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     if (handle < 0 || handle >= handles.size()) {
       throw new StreamCorruptedException("unknown handle " + handle);
     }
-    return handles.get(handle);
+    Object content = handles.get(handle);
+    StreamValue value = valuesByHandle.get(content);
+    if (value != null) {
+      addPath(value);
+    }
+    return content;
   }
 }

@@ -1,14 +1,13 @@
 package io.raceproof.payload.serial;
 
+import static io.raceproof.payload.SerializedObjects.serializeObject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.KeyPattern;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.net.URL;
@@ -117,13 +116,5 @@ class JavaSerializationTest {
 
   private static String convertObject(Object value) throws IOException {
     return JavaSerialization.convertToJson(Bytes.wrap(serializeObject(value))).toUtf8();
-  }
-
-  private static byte[] serializeObject(Object value) throws IOException {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    try (ObjectOutputStream output = new ObjectOutputStream(stream)) {
-      output.writeObject(value);
-    }
-    return stream.toByteArray();
   }
 }

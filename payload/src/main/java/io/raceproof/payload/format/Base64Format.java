@@ -1,0 +1,76 @@
+package io.raceproof.payload.format;
+
+import io.raceproof.payload.format.DocumentVisitor.ValueType;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** Base64 in the standard and the URL-safe alphabet, with or without padding. */
+public final class Base64Format {
+  private static final int MIN_LENGTH = 8;
+
+  /** The first character of the encodings of what {@link Format#detectByPrefix} recognizes. */
+  private static final String FIRST_CHARACTERS = "eWPHr";
+
+  private Base64Format() {}
+
+  static boolean isWrappedDocument(byte[] text, int start, int end) {
+    byte[] content =
+        end - start >= MIN_LENGTH && FIRST_CHARACTERS.indexOf(text[start]) >= 0
+            ? decodeText(text, start, end)
+            : null;
+    Format format = content == null ? null : Format.detectByPrefix(content, 0, content.length);
+    if (content == null || format == null) {
+      return false;
+    }
+    // One opening bracket also starts random identifiers.
+    return format == Format.GZIP
+        || format == Format.JAVA_SERIALIZATION
+        || ("}]>\n".indexOf(content[content.length - 1]) >= 0
+            && !Ascii.isBinary(content, 0, content.length));
+  }
+
+  /** Returns null if the range is not Base64. */
+  public static byte @Nullable [] decodeText(byte[] text, int start, int end) {
+    int dataEnd = start;
+    while (dataEnd < end
+        && (Ascii.isAlphanumeric(text[dataEnd]) || "+/-_".indexOf(text[dataEnd]) >= 0)) {
+      dataEnd++;
+    }
+    int paddingLength = (start - dataEnd) & 3;
+    boolean padded =
+        end - dataEnd == paddingLength
+            && Ascii.hasPrefix(text, dataEnd, end, "=".repeat(paddingLength));
+    if (paddingLength == 3 || (dataEnd < end && !padded)) {
+      return null;
+    }
+    boolean urlSafe = isUrlSafe(text, start, end);
+    return urlSafe && Ascii.findAny(text, start, end, "+/") < end
+        ? null
+        : (urlSafe ? Base64.getUrlDecoder() : Base64.getDecoder())
+            .decode(Arrays.copyOfRange(text, start, end));
+  }
+
+  /** Encodes {@code content} with the alphabet and padding of {@code original[start, end)}. */
+  public static byte[] encodeLike(byte[] content, byte[] original, int start, int end) {
+    boolean unpadded = (end - start) % 4 != 0;
+    boolean urlSafe =
+        isUrlSafe(original, start, end)
+            || (unpadded && Ascii.findAny(original, start, end, "+/") == end);
+    Base64.Encoder encoder = urlSafe ? Base64.getUrlEncoder() : Base64.getEncoder();
+    return (unpadded ? encoder.withoutPadding() : encoder).encode(content);
+  }
+
+  static byte @Nullable [] visitDocument(byte[] text, int start, int end, DocumentVisitor visitor) {
+    byte[] content = decodeText(text, start, end);
+    if (content == null) {
+      return visitor.visitValue(ValueType.UNPARSED, text, start, end);
+    }
+    byte[] replacement = visitor.visitValue(ValueType.STRING, content, 0, content.length);
+    return replacement == null ? null : encodeLike(replacement, text, start, end);
+  }
+
+  private static boolean isUrlSafe(byte[] text, int start, int end) {
+    return Ascii.findAny(text, start, end, "-_") < end;
+  }
+}

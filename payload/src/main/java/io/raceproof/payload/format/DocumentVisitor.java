@@ -1,0 +1,32 @@
+package io.raceproof.payload.format;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the structure of a document in order. Names and values are the decoded bytes {@code
+ * text[start, end)}, which the visitor must not modify. It returns their replacement, or null to
+ * keep them. A value may itself be a document, which the visitor has to parse.
+ */
+public interface DocumentVisitor {
+  /** The syntax of a value, which its replacement must have too. */
+  enum ValueType {
+    /** Text or binary content. */
+    STRING,
+    NUMBER,
+    /** {@code true}, {@code false}, {@code null} or raw bits. It cannot be replaced. */
+    CONSTANT,
+    /** The input from a syntax error on. It is visited last, and open containers are not ended. */
+    UNPARSED
+  }
+
+  /** Starts a container in which a name precedes each child. */
+  void beginFields();
+
+  void beginElements();
+
+  void endContainer();
+
+  byte @Nullable [] visitName(byte[] text, int start, int end);
+
+  byte @Nullable [] visitValue(ValueType type, byte[] text, int start, int end);
+}

@@ -1,0 +1,75 @@
+package io.raceproof.payload.format;
+
+import io.raceproof.payload.protobuf.MessageSchema;
+import org.jspecify.annotations.Nullable;
+
+/** A document format or a wrapping encoding that is recognizable from its bytes. */
+public enum Format {
+  JSON,
+  FORM,
+  MULTIPART,
+  XML,
+  PROTOBUF,
+  JAVA_SERIALIZATION,
+  GZIP,
+  BASE64;
+
+  /** The bound on containers inside containers of one document. */
+  static final int MAX_DEPTH = 128;
+
+  /** Returns the format that {@code text[start, end)} appears to have, or null for plain data. */
+  public static @Nullable Format detectFormat(byte[] text, int start, int end) {
+    if (end - start < 2) {
+      return null;
+    }
+    // A message's first tag and length can look like whitespace and an opening bracket.
+    if (ProtobufFormat.isMessage(text, start, end)) {
+      return PROTOBUF;
+    }
+    Format format = detectByPrefix(text, start, end);
+    if (format != null) {
+      return format;
+    } else if (text[start] == '"' && text[end - 1] == '"') {
+      return JSON;
+    } else if (Base64Format.isWrappedDocument(text, start, end)) {
+      return BASE64;
+    }
+    return FormFormat.isForm(text, start, end) ? FORM : null;
+  }
+
+  static @Nullable Format detectByPrefix(byte[] text, int start, int end) {
+    int first = skipPreamble(text, start, end);
+    return switch (first == end ? 0 : text[first] & 0xff) {
+      case '{', '[' -> JSON;
+      case '<' -> XML;
+      case '-' -> MultipartFormat.isMultipart(text, first, end) ? MULTIPART : null;
+      case 0x1f -> Ascii.hasPrefix(text, start, end, "\037\213\010") ? GZIP : null;
+      case 0xac -> Ascii.hasPrefix(text, start, end, "\254\355\0\5") ? JAVA_SERIALIZATION : null;
+      default -> null;
+    };
+  }
+
+  /** Skips a UTF-8 byte-order mark and whitespace. */
+  static int skipPreamble(byte[] text, int start, int end) {
+    boolean marked = Ascii.hasPrefix(text, start, end, "\357\273\277");
+    return Ascii.skipWhitespace(text, marked ? start + 3 : start, end);
+  }
+
+  /**
+   * Passes the document {@code text[start, end)} to {@code visitor}. Returns it with the visitor's
+   * replacements, or null if there are none. Malformed input throws no exception.
+   */
+  public byte @Nullable [] visitDocument(byte[] text, int start, int end, DocumentVisitor visitor) {
+    return switch (this) {
+      case JSON -> new JsonFormat(text, start, end, visitor).visitDocument();
+      case FORM -> FormFormat.visitDocument(text, start, end, visitor);
+      case MULTIPART -> MultipartFormat.visitDocument(text, start, end, visitor);
+      case XML -> new XmlFormat(text, start, end, visitor).visitDocument();
+      case PROTOBUF ->
+          new ProtobufFormat(MessageSchema.UNKNOWN, visitor).visitDocument(text, start, end);
+      case JAVA_SERIALIZATION -> SerializationFormat.visitDocument(text, start, end, visitor);
+      case GZIP -> Compression.GZIP.visitDocument(text, start, end, visitor);
+      case BASE64 -> Base64Format.visitDocument(text, start, end, visitor);
+    };
+  }
+}

@@ -1,0 +1,28 @@
+package io.raceproof.payload.format;
+
+/** Bounds the depth and the total size of the documents that one value unwraps to. */
+public final class NestingBudget {
+  private static final int MAX_NESTING = 8;
+
+  private long remainingBytes = 4L * Compression.MAX_DECOMPRESSED_BYTES;
+  private int nesting;
+
+  /** Returns whether a document of {@code length} bytes may be parsed. If so, exit it afterward. */
+  public boolean enterDocument(Format format, int length) {
+    // Deflate expands its input at most 1,032 times.
+    long cost =
+        format == Format.GZIP
+            ? Math.min(1032L * length, Compression.MAX_DECOMPRESSED_BYTES)
+            : length;
+    if (nesting == MAX_NESTING || cost > remainingBytes) {
+      return false;
+    }
+    remainingBytes -= cost;
+    nesting++;
+    return true;
+  }
+
+  public void exitDocument() {
+    nesting--;
+  }
+}
