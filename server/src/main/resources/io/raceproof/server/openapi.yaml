@@ -13,6 +13,7 @@ paths:
       parameters:
         - {name: state, in: query, description: A finding state or all, schema: {type: string, default: confirmed}}
         - {name: harm, in: query, schema: {$ref: "#/components/schemas/Harm"}}
+        - {name: severity, in: query, schema: {enum: [high, low]}}
         - {name: service, in: query, schema: {type: string}}
         - {name: text, in: query, description: "Part of the id, summary, a key or an owner", schema: {type: string}}
         - &format {name: format, in: query, schema: {enum: [json, text], default: json}}
@@ -138,9 +139,10 @@ components:
         id: {type: string}
         state:
           description: Only confirmed is a report
-          enum: [pending, confirmed, refuted, incomplete, inconclusive, suppressed, fixed]
+          enum: [pending, confirmed, refuted, incomplete, inconclusive, benign, suppressed, fixed]
         reason: {type: string}
         harm: {oneOf: [{$ref: "#/components/schemas/Harm"}, {type: "null"}]}
+        severity: {enum: [high, low, null]}
         evidence: {enum: [observed, predicted, null]}
         summary: {type: string}
         resources: {type: array, items: {type: string}, description: Contested key first}

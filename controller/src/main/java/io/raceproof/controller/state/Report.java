@@ -97,6 +97,7 @@ public final class Report {
         fixed ? FindingState.FIXED : FindingState.CONFIRMED,
         reason,
         diagnosis.harm(),
+        diagnosis.severity(),
         proof.evidence(),
         diagnosis.summary(),
         diagnosis.resources(),

@@ -29,6 +29,7 @@ public final class SignatureHistory {
   private final List<ClassHistory> classes = new ArrayList<>();
   private long occurrenceCount;
   private String refutedReason = "";
+  private String benignReason = "";
   private String inconclusiveReason = "";
   private StateCommand.@Nullable MarkIncomplete incomplete;
   private @Nullable String reportId;
@@ -118,11 +119,15 @@ public final class SignatureHistory {
       state = FindingState.INCOMPLETE;
       reason = incomplete.reason();
       conflict = incomplete.conflict();
+    } else if (!benignReason.isEmpty()) {
+      state = FindingState.BENIGN;
+      reason = benignReason;
     }
     return new Finding(
         identity.id(),
         state,
         reason,
+        null,
         null,
         null,
         conflict.summary(),
@@ -169,6 +174,8 @@ public final class SignatureHistory {
     classes.add(history.withVerdict(verdict, at.toEpochMilli()));
     if (verdict instanceof Verdict.Inconclusive) {
       inconclusiveReason = verdict.describeReason();
+    } else if (verdict instanceof Verdict.Benign) {
+      benignReason = verdict.describeReason();
     } else if (verdict instanceof Verdict.Refuted
         || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {
       refutedReason = verdict.describeReason();

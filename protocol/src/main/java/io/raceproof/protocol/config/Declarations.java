@@ -1,14 +1,34 @@
 package io.raceproof.protocol.config;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
-/** The operator's statements that the harm oracle relies on. They hold no secrets. */
+/**
+ * The operator's statements that verdicts rely on. They hold no secrets.
+ *
+ * @param maxStaleness a difference that heals within this time, inclusive, is benign
+ */
 public record Declarations(
     List<Dependency> dependencies,
     List<ResourceDeclaration> resources,
-    List<Invariant> invariants) {
+    List<Invariant> invariants,
+    Duration maxStaleness) {
+  public static final Duration DEFAULT_MAX_STALENESS = Duration.ofSeconds(60);
   public static final Declarations NONE = new Declarations(List.of(), List.of(), List.of());
+
+  /** Release 0.1.0 stored no {@code maxStaleness}. */
+  public Declarations {
+    maxStaleness = Objects.requireNonNullElse(maxStaleness, DEFAULT_MAX_STALENESS);
+  }
+
+  public Declarations(
+      List<Dependency> dependencies,
+      List<ResourceDeclaration> resources,
+      List<Invariant> invariants) {
+    this(dependencies, resources, invariants, DEFAULT_MAX_STALENESS);
+  }
 
   /** Returns the first dependency that matches {@code method} and {@code host:port/path}. */
   public Optional<Dependency> findDependency(String method, String address) {

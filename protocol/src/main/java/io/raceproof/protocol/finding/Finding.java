@@ -10,6 +10,7 @@ public record Finding(
     FindingState state,
     String reason,
     @Nullable Harm harm,
+    @Nullable Severity severity,
     @Nullable Evidence evidence,
     String summary,
     List<String> resources,
@@ -18,12 +19,20 @@ public record Finding(
     long occurrenceCount,
     Instant firstSeenAt,
     @Nullable Instant confirmedAt) {
+  /** Release 0.1.0 stored no {@code severity}. */
+  public Finding {
+    if (harm != null && severity == null) {
+      severity = Severity.HIGH;
+    }
+  }
+
   public Finding withState(FindingState newState, String newReason) {
     return new Finding(
         id,
         newState,
         newReason,
         harm,
+        severity,
         evidence,
         summary,
         resources,
@@ -40,6 +49,7 @@ public record Finding(
         state,
         reason,
         harm,
+        severity,
         evidence,
         summary,
         resources,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record FindingQuery(
     @Nullable FindingState state,
     @Nullable Harm harm,
+    @Nullable Severity severity,
     String service,
     String text,
     int offset,
@@ -25,12 +26,13 @@ public record FindingQuery(
   }
 
   public static FindingQuery ofState(@Nullable FindingState state) {
-    return new FindingQuery(state, null, "", "", 0, Integer.MAX_VALUE);
+    return new FindingQuery(state, null, null, "", "", 0, Integer.MAX_VALUE);
   }
 
   public boolean matches(Finding finding) {
     return (state == null || state == finding.state())
         && (harm == null || harm == finding.harm())
+        && (severity == null || severity == finding.severity())
         && (service.isEmpty() || finding.services().contains(service))
         && (text.isEmpty()
             || Stream.of(

@@ -7,6 +7,7 @@ public enum FindingState {
   REFUTED,
   INCOMPLETE,
   INCONCLUSIVE,
+  BENIGN,
   SUPPRESSED,
   FIXED
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Verdict.Confirmed.class, name = "confirmed"),
   @JsonSubTypes.Type(value = Verdict.Refuted.class, name = "refuted"),
+  @JsonSubTypes.Type(value = Verdict.Benign.class, name = "benign"),
   @JsonSubTypes.Type(value = Verdict.Ordered.class, name = "ordered"),
   @JsonSubTypes.Type(value = Verdict.Inconclusive.class, name = "inconclusive")
 })
@@ -23,6 +24,9 @@ public sealed interface Verdict {
       return inconclusive.reason()
           + (inconclusive.remedy().isEmpty() ? "" : ". To decide it: " + inconclusive.remedy());
     }
+    if (this instanceof Benign benign) {
+      return benign.reason();
+    }
     return this instanceof Refuted refuted ? refuted.reason() : ((Ordered) this).reason();
   }
 
@@ -31,6 +35,12 @@ public sealed interface Verdict {
 
   /** No explored schedule harmed. This holds for the witness, not for its signature. */
   record Refuted(String reason) implements Verdict {}
+
+  /**
+   * An anomaly reproduced, but it heals in time, its readers recover it, or it is declared
+   * bookkeeping.
+   */
+  record Benign(String reason) implements Verdict {}
 
   /**
    * The whole traces order the accesses, so nothing ran and the witness's class is still untested.

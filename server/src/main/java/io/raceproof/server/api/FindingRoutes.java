@@ -12,6 +12,7 @@ import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.report.FindingListText;
 import io.raceproof.server.report.ReportFormat;
@@ -89,11 +90,13 @@ final class FindingRoutes {
   private static FindingQuery parseQuery(Context context, int defaultLimit) {
     String state = getParameter(context, "state", "confirmed");
     String harm = getParameter(context, "harm", "");
+    String severity = getParameter(context, "severity", "");
     return new FindingQuery(
         state.equalsIgnoreCase("all")
             ? null
             : EnumNames.parseConstant(FindingState.class, "state", state),
         harm.isEmpty() ? null : EnumNames.parseConstant(Harm.class, "harm", harm),
+        severity.isEmpty() ? null : EnumNames.parseConstant(Severity.class, "severity", severity),
         getParameter(context, "service", ""),
         getParameter(context, "text", ""),
         parseCount(context, "offset", 0),

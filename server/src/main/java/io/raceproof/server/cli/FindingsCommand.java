@@ -12,7 +12,7 @@ final class FindingsCommand implements Callable<Integer> {
       names = "--state",
       paramLabel = "STATE",
       description =
-          "confirmed (the default), fixed, suppressed, pending, refuted, incomplete, inconclusive or all.")
+          "confirmed (the default), fixed, suppressed, pending, refuted, incomplete, inconclusive, benign or all.")
   String state = "confirmed";
 
   @Option(
@@ -27,6 +27,9 @@ final class FindingsCommand implements Callable<Integer> {
       description = "Only this harm, such as lost_update.")
   String harm = "";
 
+  @Option(names = "--severity", paramLabel = "LEVEL", description = "Only high or only low.")
+  String severity = "";
+
   @Mixin ApiOptions api = new ApiOptions();
   @Mixin JsonOption json = new JsonOption();
 
@@ -34,11 +37,12 @@ final class FindingsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     byte[] response =
         api.fetchResource(
-            "findings?state=%s&service=%s&harm=%s&format=%s"
+            "findings?state=%s&service=%s&harm=%s&severity=%s&format=%s"
                 .formatted(
                     ApiOptions.encodeSegment(state),
                     ApiOptions.encodeSegment(service),
                     ApiOptions.encodeSegment(harm),
+                    ApiOptions.encodeSegment(severity),
                     json.getFormat()));
     Terminal.printBytes(response);
     return Main.EXIT_OK;

@@ -8,6 +8,7 @@ import io.raceproof.protocol.config.Invariant;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.config.Suppression;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.replay.oracle.InvariantEvaluator;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -32,7 +33,7 @@ final class ConfigurationParser {
       Pattern.compile("([A-Za-z*]+)\\s+(?:https?://)?(\\S+)");
   private static final Pattern IDEMPOTENCY_KEY =
       Pattern.compile("(?i)(header|field)\\s*:\\s*(\\S+)");
-  private static final Pattern DURATION = Pattern.compile("(?i)([1-9]\\d{0,5})\\s*(ms|s|m)?");
+  private static final Pattern DURATION = Pattern.compile("(?i)([1-9]\\d{0,5})\\s*(ms|s|m|h|)");
   private static final Pattern SHELL_SYNTAX = Pattern.compile("[\"'\\\\$`|&;<>]");
 
   private ConfigurationParser() {}
@@ -49,12 +50,23 @@ final class ConfigurationParser {
   private static ServerConfiguration parseRoot(YamlValue root) {
     YamlFields fields =
         new YamlFields(
-            root, "services", "dependencies", "resources", "invariants", "suppressions", "webhook");
+            root,
+            "services",
+            "dependencies",
+            "resources",
+            "invariants",
+            "suppressions",
+            "max_staleness",
+            "webhook");
     Declarations declarations =
         new Declarations(
             fields.parseList("dependencies", ConfigurationParser::parseDependency),
             fields.parseList("resources", ConfigurationParser::parseResource),
-            fields.parseList("invariants", ConfigurationParser::parseInvariant));
+            fields.parseList("invariants", ConfigurationParser::parseInvariant),
+            fields
+                .findField("max_staleness")
+                .map(ConfigurationParser::parseDuration)
+                .orElse(Declarations.DEFAULT_MAX_STALENESS));
     Configuration configuration =
         new Configuration(
             fields.parseMap(
@@ -115,12 +127,12 @@ final class ConfigurationParser {
   private static Duration parseDuration(YamlValue value) {
     Matcher matcher = matchText(value, DURATION, "a positive duration such as 90s or 2m");
     long amount = Long.parseLong(matcher.group(1));
-    if ("ms".equalsIgnoreCase(matcher.group(2))) {
-      return Duration.ofMillis(amount);
-    }
-    return "m".equalsIgnoreCase(matcher.group(2))
-        ? Duration.ofMinutes(amount)
-        : Duration.ofSeconds(amount);
+    return switch (matcher.group(2).toLowerCase(Locale.ROOT)) {
+      case "ms" -> Duration.ofMillis(amount);
+      case "m" -> Duration.ofMinutes(amount);
+      case "h" -> Duration.ofHours(amount);
+      default -> Duration.ofSeconds(amount);
+    };
   }
 
   private static Dependency parseDependency(YamlValue value) {
@@ -184,14 +196,18 @@ final class ConfigurationParser {
   }
 
   private static ServerConfiguration.Webhook parseWebhook(YamlValue value) {
-    YamlFields fields = new YamlFields(value, "url", "secret", "public_url");
+    YamlFields fields = new YamlFields(value, "url", "secret", "public_url", "min_severity");
     return new ServerConfiguration.Webhook(
         parseUrl(fields.requireField("url")),
         fields.findField("secret").map(YamlValue::asText).orElse(""),
         fields
             .findField("public_url")
             .map(url -> parseUrl(url).toString().replaceFirst("/$", ""))
-            .orElse(""));
+            .orElse(""),
+        fields
+            .findField("min_severity")
+            .map(level -> level.asEnum(Severity.class))
+            .orElse(Severity.LOW));
   }
 
   private static URI parseUrl(YamlValue value) {

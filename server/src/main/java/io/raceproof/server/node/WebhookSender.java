@@ -6,6 +6,7 @@ import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.document.Labels;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -54,7 +55,13 @@ final class WebhookSender {
 
   void announceFindings(ServerConfiguration.Webhook webhook, FindingStore store)
       throws IOException {
-    List<Finding> findings = store.listUnannouncedFindings();
+    List<Finding> findings =
+        store.listUnannouncedFindings().stream()
+            .filter(
+                finding ->
+                    finding.severity() != null
+                        && finding.severity().compareTo(webhook.minSeverity()) >= 0)
+            .toList();
     retries.keySet().retainAll(findings.stream().map(Finding::id).collect(Collectors.toSet()));
     for (Finding finding : findings) {
       Retry retry = retries.get(finding.id());
@@ -125,6 +132,8 @@ final class WebhookSender {
     String text =
         "Race confirmed: "
             + finding.summary()
+            + "\nSeverity: "
+            + Labels.formatName(finding.severity())
             + "\nServices: "
             + String.join(", ", finding.services())
             + owners;

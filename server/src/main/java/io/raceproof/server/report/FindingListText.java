@@ -27,6 +27,8 @@ public final class FindingListText {
             : "  "
                 + Json.formatEnum(finding.harm())
                 + " ("
+                + Labels.formatName(finding.severity())
+                + " severity, "
                 + Labels.formatName(finding.evidence())
                 + ")";
     String reason = finding.state() == FindingState.CONFIRMED ? "" : "  " + finding.reason() + "\n";

@@ -91,6 +91,7 @@ public final class FindingReport {
         Labels.formatName(finding.state())
             + (finding.reason().isEmpty() ? "" : ": " + finding.reason()));
     facts.put("Harm", finding.harm());
+    facts.put("Severity", finding.severity());
     facts.put("Evidence", finding.evidence() == null ? null : describeEvidence(finding.evidence()));
     facts.put("Resources", finding.resources());
     facts.put("Services", finding.services());

@@ -28,12 +28,14 @@ import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.document.Labels;
 import j2html.tags.DomContent;
 import java.net.URLEncoder;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The findings in one state. Reports and unproven candidates never share a list of tabs. */
 public final class FindingListPage {
@@ -45,6 +47,7 @@ public final class FindingListPage {
           FindingState.INCONCLUSIVE,
           FindingState.INCOMPLETE,
           FindingState.PENDING,
+          FindingState.BENIGN,
           FindingState.REFUTED);
 
   private FindingListPage() {}
@@ -81,25 +84,32 @@ public final class FindingListPage {
   }
 
   private static DomContent renderFilters(FindingQuery query, FindingState state) {
-    DomContent harms =
-        select(
-                option("any").withValue(""),
-                each(
-                    List.of(Harm.values()),
-                    harm ->
-                        option(Labels.formatName(harm))
-                            .withValue(Json.formatEnum(harm))
-                            .withCondSelected(harm == query.harm())))
-            .withName("harm");
+
     return form(
             input().withType("hidden").withName("state").withValue(Json.formatEnum(state)),
             label(
                 text("Text, key or owner"),
                 input().withType("search").withName("text").withValue(query.text())),
             label(text("Service"), input().withName("service").withValue(query.service())))
-        .condWith(REPORT_STATES.contains(state), label(text("Harm"), harms))
+        .condWith(
+            REPORT_STATES.contains(state),
+            label(text("Harm"), renderChoice("harm", Harm.values(), query.harm())),
+            label(text("Severity"), renderChoice("severity", Severity.values(), query.severity())))
         .with(button("Filter"))
         .withAction("/");
+  }
+
+  private static <E extends Enum<E>> DomContent renderChoice(
+      String name, E[] constants, @Nullable E selected) {
+    return select(
+            option("any").withValue(""),
+            each(
+                List.of(constants),
+                constant ->
+                    option(Labels.formatName(constant))
+                        .withValue(Json.formatEnum(constant))
+                        .withCondSelected(constant == selected)))
+        .withName(name);
   }
 
   private static DomContent renderTable(List<Finding> findings, boolean reports) {
@@ -124,7 +134,10 @@ public final class FindingListPage {
                                     ? td(finding.reason())
                                     : td(
                                             text(Labels.formatName(finding.harm())),
-                                            small(Labels.formatName(finding.evidence())))
+                                            small(
+                                                Labels.formatName(finding.severity())
+                                                    + " severity, "
+                                                    + Labels.formatName(finding.evidence())))
                                         .withClass("compact"),
                                 td(String.join(", ", finding.services())),
                                 td(String.join(", ", finding.owners())),
@@ -148,10 +161,11 @@ public final class FindingListPage {
   }
 
   private static String formatUrl(FindingQuery query, FindingState state, int offset) {
-    return "/?state=%s&harm=%s&service=%s&text=%s&offset=%d"
+    return "/?state=%s&harm=%s&severity=%s&service=%s&text=%s&offset=%d"
         .formatted(
             Json.formatEnum(state),
             query.harm() == null ? "" : Json.formatEnum(query.harm()),
+            Labels.formatName(query.severity()),
             URLEncoder.encode(query.service(), UTF_8),
             URLEncoder.encode(query.text(), UTF_8),
             offset);

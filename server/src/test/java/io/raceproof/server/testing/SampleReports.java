@@ -165,6 +165,7 @@ public final class SampleReports {
             FindingState.CONFIRMED,
             "",
             Harm.LOST_UPDATE,
+            Severity.HIGH,
             Evidence.OBSERVED,
             proof.diagnosis().summary(),
             List.of(key),

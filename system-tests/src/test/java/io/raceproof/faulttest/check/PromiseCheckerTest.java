@@ -200,6 +200,7 @@ class PromiseCheckerTest {
                 reason,
                 null,
                 null,
+                null,
                 "",
                 List.of(KEY),
                 List.of(),
