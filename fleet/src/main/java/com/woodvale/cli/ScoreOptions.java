@@ -49,7 +49,8 @@ final class ScoreOptions {
       System.out.printf(
           Locale.ROOT,
           "bugs found:                %d of %d%nfalse reports:             %d on %d correct flows%nreports per bug:           %.2f%n"
-              + "slowest report:            %.1f s%ninconclusive findings:     %.0f%%%ngateway calls from replay: %d%n",
+              + "slowest report:            %.1f s%ninconclusive findings:     %.0f%%%ngateway calls from replay: %d%n"
+              + "accepted races:            %d%nbugs refuted or benign:    %d%nopen questions:            %d%n",
           score.found(),
           score.planted(),
           score.falseReports(),
@@ -57,7 +58,10 @@ final class ScoreOptions {
           score.reportsPerBug(),
           score.maxReportSeconds(),
           100 * score.inconclusiveShare(),
-          score.gatewayCallsFromReplay());
+          score.gatewayCallsFromReplay(),
+          score.acceptedRaces(),
+          score.dismissed(),
+          score.openQuestions());
     }
     return score.errors().isEmpty() ? 0 : 1;
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class Gateway {
         if (path.equals(GatewayPaths.STATEMENT)) {
           Threads.sleepMillis(account.statementLatencyMillis);
         }
+        if (path.equals(GatewayPaths.VERIFICATION)) {
+          account.verifications.acquireUninterruptibly();
+        }
         return account.applyCall(path, body.getLong("amount"), idempotencyKey);
       }
     }
@@ -44,7 +48,10 @@ public final class Gateway {
 
   private static final class Account {
     private final Map<String, Document> chargesByIdempotencyKey = new HashMap<>();
+    private final Map<String, Document> payoutsByIdempotencyKey = new HashMap<>();
+    private final Semaphore verifications = new Semaphore(0);
     private volatile long statementLatencyMillis;
+    private long payoutCount;
     private long netChargeCount;
     private boolean isLocked;
 
@@ -61,10 +68,22 @@ public final class Gateway {
           netChargeCount--;
           yield Document.of("status", "refunded");
         }
+        case GatewayPaths.PAYOUT ->
+            idempotencyKey == null
+                ? createPayout()
+                : payoutsByIdempotencyKey.computeIfAbsent(idempotencyKey, key -> createPayout());
+        case GatewayPaths.VERIFICATION -> Document.of("status", "verified");
+        case GatewayPaths.FINISH_VERIFICATION -> {
+          verifications.release();
+          yield Document.EMPTY;
+        }
         case GatewayPaths.QUOTE, GatewayPaths.STATEMENT -> Document.of("amount", amount / 20 + 3);
         case GatewayPaths.LOCK -> isLocked ? Document.refuse("locked") : setLocked(true);
         case GatewayPaths.UNLOCK -> setLocked(false);
-        case GatewayPaths.READ_ACCOUNT -> Document.of("net_charges", netChargeCount);
+        case GatewayPaths.READ_ACCOUNT ->
+            Document.of("net_charges", netChargeCount)
+                .with("payouts", payoutCount)
+                .with("pending_verifications", verifications.getQueueLength());
         case GatewayPaths.SET_STATEMENT_LATENCY -> {
           statementLatencyMillis = amount;
           yield Document.EMPTY;
@@ -78,6 +97,11 @@ public final class Gateway {
       return Document.of("charge", "ch_" + UUID.randomUUID())
           .with("status", "succeeded")
           .with("amount", amount);
+    }
+
+    private Document createPayout() {
+      payoutCount++;
+      return Document.of("payout", "po_" + UUID.randomUUID()).with("status", "succeeded");
     }
 
     private Document setLocked(boolean locked) {

@@ -10,6 +10,12 @@ public final class GatewayPaths {
 
   public static final String REFUND = "/v1/refunds";
 
+  /** Pays a customer once per idempotency key, and on every call without one. */
+  public static final String PAYOUT = "/v1/payouts";
+
+  /** Responds only after its callback, which the load generator sends on the gateway's behalf. */
+  public static final String VERIFICATION = "/v1/verifications";
+
   /** A read-only POST. */
   public static final String QUOTE = "/v1/quotes";
 
@@ -24,6 +30,7 @@ public final class GatewayPaths {
   public static final String CLOSE_ACCOUNT = "/audit/close";
   public static final String READ_ACCOUNT = "/audit/account";
   public static final String SET_STATEMENT_LATENCY = "/audit/latency";
+  public static final String FINISH_VERIFICATION = "/audit/verified";
   public static final String READ_TOTALS = "/audit/totals";
 
   private GatewayPaths() {}

@@ -45,6 +45,7 @@ record Catalog(
             new Dependency("POST *" + GatewayPaths.CHARGE, "effect", true),
             new Dependency("POST *" + GatewayPaths.CAPTURE, "effect", false),
             new Dependency("POST *" + GatewayPaths.REFUND, "effect", true),
+            new Dependency("POST *" + GatewayPaths.PAYOUT, "effect", true),
             new Dependency("POST *" + GatewayPaths.QUOTE, "query", false),
             new Dependency("POST *" + GatewayPaths.STATEMENT, "query", false));
     List<Invariant> invariants =

@@ -83,6 +83,7 @@ public final class RaceproofCli {
                 new Finding(
                     finding.path("id").asText(),
                     finding.path("state").asText(),
+                    finding.path("severity").textValue(),
                     finding.path("reason").asText(""),
                     finding.path("summary").asText(""),
                     readTexts(finding.path("resources")),

@@ -136,14 +136,15 @@ final class FlowDriver {
     }
   }
 
-  /** Until a bug has done harm once, all its trials are contended and its run is extended. */
+  /** Until a race has done harm once, all its trials are contended and its run is extended. */
   private boolean isHarmOutstanding() {
-    return flow.variant().isBug() && !share.fixedBuild() && harmCount.get() == 0;
+    return flow.variant().expectation().adjustForBuild(share.fixedBuild()).isRace()
+        && harmCount.get() == 0;
   }
 
   private void runTrial(Trial trial) {
     try {
-      trial.runWorkload(scenario);
+      trial.runWorkload(flow.variant());
       completedCount.incrementAndGet();
     } catch (RuntimeException e) {
       recordFailures(1, e.toString());

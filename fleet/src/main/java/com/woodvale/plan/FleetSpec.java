@@ -58,7 +58,8 @@ public record FleetSpec(
   }
 
   /**
-   * Which variants run. With no rows and no flows, all do.
+   * Which variants run. With no rows and no flows, those before {@link Variants#FIRST_CORPUS_ROW}
+   * do.
    *
    * @param flows scenario names or {@code scenario/variant} names
    * @param plain whether every flow has {@link Traits#PLAIN} and every trial is contended
@@ -105,7 +106,9 @@ public record FleetSpec(
           boolean isSelected =
               isNamed
                   || rows.contains(variant.scenario().row())
-                  || (rows.isEmpty() && flows.isEmpty());
+                  || (rows.isEmpty()
+                      && flows.isEmpty()
+                      && variant.scenario().row() < Variants.FIRST_CORPUS_ROW);
           int copyCount = variant.isBug() ? 1 + extraBugCopyCount : twinCopyCount;
           yield isSelected ? copyCount : 0;
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Alphabetic names for services and for the namespaces of flows. None says what a flow does. */
 final class Names {
@@ -61,6 +62,8 @@ final class Names {
       }
     }
     Collections.shuffle(namespaces, new Random(seed));
-    return namespaces;
+    return Stream.of("", "north", "south", "east", "west", "upper", "lower")
+        .flatMap(qualifier -> namespaces.stream().map(qualifier::concat))
+        .toList();
   }
 }

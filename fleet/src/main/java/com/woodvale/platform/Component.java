@@ -11,8 +11,9 @@ public sealed interface Component {
     return Role.BACK;
   }
 
-  /** Serves {@code POST /SERVICE/NAMESPACE/OPERATION}. */
-  record Endpoint(Role role, String operation, Handler handler) implements Component {}
+  /** Serves {@code POST /SERVICE/NAMESPACE/OPERATION}. Every trial ends by calling the readers. */
+  record Endpoint(Role role, String operation, Handler handler, boolean isReader)
+      implements Component {}
 
   /** Consumes the flow's queue on {@code threadCount} threads per instance. */
   record Subscriber(int threadCount, BiConsumer<Shop, Document> handler) implements Component {}

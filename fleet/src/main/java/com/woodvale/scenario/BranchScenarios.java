@@ -5,8 +5,10 @@ import static com.woodvale.platform.Role.FRONT;
 import static com.woodvale.platform.Role.PEER;
 import static com.woodvale.scenario.Scenario.serve;
 
+import com.woodvale.shop.Billing;
 import com.woodvale.shop.Fulfillment;
 import com.woodvale.shop.Loyalty;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Quotes;
 import com.woodvale.shop.Subscriptions;
 import com.woodvale.util.Http;
@@ -22,28 +24,40 @@ final class BranchScenarios {
   static List<Variant> defineVariants() {
     var cancel = serve(BACK, "cancel", Subscriptions::cancelSubscription);
     var openFulfillment = serve(BACK, "open", Fulfillment::openFulfillment);
-    var quote = new Scenario(16, "quote", BranchScenarios::buildQuote);
+    var quote =
+        new Scenario(16, "quote", BranchScenarios::buildQuote)
+            .withReader("page", Pages.showDocument("quote"));
     var approval = new Scenario(16, "approval", BranchScenarios::collectApprovals);
     var bonus =
         new Scenario(
-            17,
-            "bonus",
-            BranchScenarios::requestBonus,
-            serve(FRONT, "request", Loyalty::requestBonusWithRetry));
-    var subscription = new Scenario(18, "subscription", BranchScenarios::startThenCancel, cancel);
-    var outbox = new Scenario(18, "outbox", BranchScenarios::relayOutboxEntry, cancel);
+                17,
+                "bonus",
+                BranchScenarios::requestBonus,
+                serve(FRONT, "request", Loyalty::requestBonusWithRetry))
+            .withReader("page", Pages.showValue("points"))
+            .withReader("reward", Billing.payReward("points"));
+    var subscription =
+        new Scenario(18, "subscription", BranchScenarios::startThenCancel, cancel)
+            .withReader("page", Pages.showDocument("subscription"))
+            .withReader("renew", Billing::chargeSubscription);
+    var outbox =
+        new Scenario(18, "outbox", BranchScenarios::relayOutboxEntry, cancel)
+            .withReader("page", Pages.showDocument("subscription"));
     var fulfillment =
         new Scenario(
-            23,
-            "fulfillment",
-            BranchScenarios::completeBothParts,
-            serve(FRONT, "complete", Fulfillment::completeParts));
+                23,
+                "fulfillment",
+                BranchScenarios::completeBothParts,
+                serve(FRONT, "complete", Fulfillment::completeParts))
+            .withReader("page", Pages.showValue("shipment"));
     return List.of(
-        quote.defineBug(
-            "parallel",
-            "compare-and-set",
-            serve(FRONT, "quote", Quotes::buildInParallel),
-            serve(BACK, "part", Quotes::addPart)),
+        quote
+            .defineBug(
+                "parallel",
+                "compare-and-set",
+                serve(FRONT, "quote", Quotes::buildInParallel),
+                serve(BACK, "part", Quotes::addPart))
+            .withExpectation(Expectation.CONFIRMED),
         quote.defineTwin(
             "compare-and-set",
             serve(FRONT, "quote", Quotes::buildInParallel),
@@ -64,11 +78,13 @@ final class BranchScenarios {
         subscription.defineTwin(
             "before-response", serve(FRONT, "start", Subscriptions::startAndActivate)),
         outbox.defineTwin("relay", serve(FRONT, "start", Subscriptions::startWithOutbox)),
-        fulfillment.defineBug(
-            "check-first",
-            "watch",
-            openFulfillment,
-            serve(BACK, "part", Fulfillment::checkThenMarkPart)),
+        fulfillment
+            .defineBug(
+                "check-first",
+                "watch",
+                openFulfillment,
+                serve(BACK, "part", Fulfillment::checkThenMarkPart))
+            .withExpectation(Expectation.CONFIRMED),
         fulfillment.defineTwin(
             "watch", openFulfillment, serve(BACK, "part", Fulfillment::markPartInTransaction)),
         fulfillment.defineTwin(

@@ -3,9 +3,14 @@ package com.woodvale.scenario;
 import static com.woodvale.platform.Role.BACK;
 import static com.woodvale.platform.Role.FRONT;
 import static com.woodvale.scenario.Scenario.serve;
+import static com.woodvale.scenario.Scenario.serveReader;
 
+import com.woodvale.platform.Component;
+import com.woodvale.platform.Handler;
 import com.woodvale.scenario.Trial.Call;
+import com.woodvale.shop.Billing;
 import com.woodvale.shop.Carts;
+import com.woodvale.shop.Pages;
 import com.woodvale.store.Key;
 import java.util.List;
 
@@ -15,24 +20,47 @@ final class CartScenarios {
 
   static List<Variant> defineVariants() {
     var cart = new Scenario(2, "cart", CartScenarios::addTwoItems);
-    var order = new Scenario(6, "cart-order", CartScenarios::addItemWhileOrdering);
+    var order =
+        new Scenario(6, "cart-order", CartScenarios::addItemWhileOrdering)
+            .withReader("page", Pages.showDocument("order"));
     var addToHash = serve(BACK, "add", Carts::addToHash);
     var addByCompareAndSet = serve(BACK, "add", Carts::addByCompareAndSet);
+    var checkOutDocument = serveCheckout(Pages.showDocument("cart"));
+    var checkOutHash = serveCheckout(Pages.showHash("cart"));
     return List.of(
-        cart.defineBug("rewrite", "compare-and-set", serve(BACK, "add", Carts::addToDocument)),
-        cart.defineTwin("compare-and-set", addByCompareAndSet),
-        cart.defineTwin("hash-fields", addToHash),
-        cart.defineTwin("set-members", serve(BACK, "add", Carts::addToSet)),
+        cart.defineBug(
+            "rewrite",
+            "compare-and-set",
+            serve(BACK, "add", Carts::addToDocument),
+            checkOutDocument),
+        cart.defineTwin("compare-and-set", addByCompareAndSet, checkOutDocument),
+        cart.defineTwin("hash-fields", addToHash, checkOutHash),
+        cart.defineTwin(
+            "set-members",
+            serve(BACK, "add", Carts::addToSet),
+            serveCheckout(Pages.showSet("cart"))),
         order.defineBug(
             "delete-last",
             "remove-ordered",
             addToHash,
+            checkOutHash,
             serve(FRONT, "order", Carts::orderThenDelete)),
         order.defineTwin(
-            "remove-ordered", addToHash, serve(FRONT, "order", Carts::orderThenRemoveItems)),
-        order.defineTwin("rename-first", addToHash, serve(FRONT, "order", Carts::renameThenOrder)),
+            "remove-ordered",
+            addToHash,
+            checkOutHash,
+            serve(FRONT, "order", Carts::orderThenRemoveItems)),
         order.defineTwin(
-            "getdel-first", addByCompareAndSet, serve(FRONT, "order", Carts::removeThenOrder)));
+            "rename-first", addToHash, checkOutHash, serve(FRONT, "order", Carts::renameThenOrder)),
+        order.defineTwin(
+            "getdel-first",
+            addByCompareAndSet,
+            checkOutDocument,
+            serve(FRONT, "order", Carts::removeThenOrder)));
+  }
+
+  private static Component serveCheckout(Handler cartPage) {
+    return serveReader(FRONT, "checkout", Billing.chargeItems(cartPage));
   }
 
   private static void addTwoItems(Trial trial) {

@@ -8,6 +8,7 @@ import com.woodvale.platform.Role;
 import com.woodvale.scenario.Trial.Call;
 import com.woodvale.shop.Activity;
 import com.woodvale.shop.OrderLines;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Prices;
 import com.woodvale.util.Document;
 import com.woodvale.util.Threads;
@@ -23,42 +24,67 @@ final class CopyScenarios {
     var update = serve(BACK, "update", Prices::updateAndInvalidate);
     var cache = new Scenario(12, "cache", CopyScenarios::updateDuringFill, update);
     var stampede = new Scenario(12, "stampede", CopyScenarios::fillThreeTimes, update);
-    var listing = new Scenario(13, "listing", CopyScenarios::updatePriceTwice);
-    var activity = new Scenario(13, "activity", CopyScenarios::recordActivity);
+    var listing =
+        new Scenario(13, "listing", CopyScenarios::updatePriceTwice)
+            .withReader("page", Pages.showDocument("price"))
+            .withReader("search", Pages.showDocument("listing"));
+    var activity =
+        new Scenario(13, "activity", CopyScenarios::recordActivity)
+            .withReader("page", Pages.showValue("latest"));
     var closing =
         new Scenario(
-            24,
-            "closing",
-            CopyScenarios::addLineWhileClosing,
-            serve(BACK, "open", OrderLines::openOrder),
-            serve(BACK, "close", OrderLines::closeOrder));
-    var total = new Scenario(24, "total", trial -> addAmounts(trial, "total"));
-    var mirror = new Scenario(24, "mirror", trial -> addAmounts(trial, "mirror"));
+                24,
+                "closing",
+                CopyScenarios::addLineWhileClosing,
+                serve(BACK, "open", OrderLines::openOrder),
+                serve(BACK, "close", OrderLines::closeOrder))
+            .withReader("page", Pages.showValue("total"))
+            .withReader("details", Pages.showList("lines"));
+    var total =
+        new Scenario(24, "total", trial -> addAmounts(trial, "total"))
+            .withReader("page", Pages.showValue("total"))
+            .withReader("details", Pages.showList("lines"));
+    var mirror =
+        new Scenario(24, "mirror", trial -> addAmounts(trial, "mirror"))
+            .withReader("page", Pages.showValue("mirror"));
     return List.of(
-        cache.defineBug(
-            "stale-fill", "guarded-fill", serve(FRONT, "read", Prices::readThroughCache)),
+        cache
+            .defineBug("stale-fill", "guarded-fill", serve(FRONT, "read", Prices::readThroughCache))
+            .withExpectation(Expectation.CONFIRMED),
         cache.defineTwin("guarded-fill", serve(FRONT, "read", Prices::readWithGuardedFill)),
         stampede.defineTwin("miss-counter", serve(FRONT, "read", Prices::readAndCountMisses)),
         stampede.defineTwin("read-only-post", serve(FRONT, "read", Prices::readAndRequestQuote)),
-        listing.defineBug(
-            "dual-write",
-            "transaction",
-            serve(FRONT, "update", Prices::updateThenIndex),
-            serve(BACK, "index", Prices::indexPrice)),
+        listing
+            .defineBug(
+                "dual-write",
+                "transaction",
+                serve(FRONT, "update", Prices::updateThenIndex),
+                serve(BACK, "index", Prices::indexPrice))
+            .withExpectation(Expectation.CONFIRMED),
         listing.defineTwin("transaction", serve(FRONT, "update", Prices::updateBothInTransaction)),
         activity.defineTwin("presence", serve(FRONT, "record", Activity::recordPresence)),
         activity.defineTwin("last-seen", serve(FRONT, "record", Activity::recordLastSeen)),
         activity.defineTwin("last-order", serve(FRONT, "record", Activity::recordLastOrder)),
-        closing.defineBug(
-            "check-first", "compare-and-set", serve(FRONT, "add", OrderLines::addLineIfOpen)),
+        closing
+            .defineBug(
+                "check-first", "compare-and-set", serve(FRONT, "add", OrderLines::addLineIfOpen))
+            .withExpectation(Expectation.CONFIRMED),
         closing.defineTwin(
             "compare-and-set", serve(FRONT, "add", OrderLines::addLineInTransaction)),
-        total.defineBug(
-            "late-write", "compare-and-set", serve(FRONT, "add", OrderLines::addLineThenRecompute)),
+        total
+            .defineBug(
+                "late-write",
+                "compare-and-set",
+                serve(FRONT, "add", OrderLines::addLineThenRecompute))
+            .withExpectation(Expectation.CONFIRMED),
         total.defineTwin(
             "compare-and-set", serve(FRONT, "add", OrderLines::addLineThenRecomputeInTransaction)),
-        mirror.defineBug(
-            "late-write", "compare-and-set", serve(FRONT, "add", OrderLines::addAmountThenMirror)),
+        mirror
+            .defineBug(
+                "late-write",
+                "compare-and-set",
+                serve(FRONT, "add", OrderLines::addAmountThenMirror))
+            .withExpectation(Expectation.CONFIRMED),
         mirror.defineTwin(
             "compare-and-set", serve(FRONT, "add", OrderLines::addAmountThenMirrorInTransaction)));
   }

@@ -7,6 +7,7 @@ import static com.woodvale.scenario.Scenario.serve;
 import com.woodvale.scenario.Trial.Call;
 import com.woodvale.shop.Accounts;
 import com.woodvale.shop.Inventory;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Promotions;
 import com.woodvale.util.Document;
 import java.util.List;
@@ -20,23 +21,30 @@ final class LimitScenarios {
     var openAccounts = serve(BACK, "open", Accounts::openAccounts);
     var lastUnit =
         new Scenario(
-            4, "last-unit", LimitScenarios::sellOut, serve(BACK, "stock", Inventory::setStock));
+                4, "last-unit", LimitScenarios::sellOut, serve(BACK, "stock", Inventory::setStock))
+            .withReader("page", Pages.showValue("stock"));
     var gifts =
         new Scenario(
-            4,
-            "gift-limit",
-            LimitScenarios::exhaustGifts,
-            serve(BACK, "import", Promotions::importGiftCount));
+                4,
+                "gift-limit",
+                LimitScenarios::exhaustGifts,
+                serve(BACK, "import", Promotions::importGiftCount))
+            .withReader("page", Pages.showValue("gifts"));
     var coupon =
         new Scenario(
-            7,
-            "coupon",
-            LimitScenarios::redeemCouponTwice,
-            serve(BACK, "issue", Promotions::issueCoupon));
+                7,
+                "coupon",
+                LimitScenarios::redeemCouponTwice,
+                serve(BACK, "issue", Promotions::issueCoupon),
+                serve(BACK, "receipt", Pages.showValue("discount")))
+            .withReader("page", Pages.showDocument("coupon"));
     var withdrawal =
-        new Scenario(9, "withdrawal", LimitScenarios::withdrawFromBothAccounts, openAccounts);
+        new Scenario(9, "withdrawal", LimitScenarios::withdrawFromBothAccounts, openAccounts)
+            .withReader("page", Accounts::displayTotal);
     var transfer = new Scenario(9, "transfer", LimitScenarios::displayDuringTransfer, openAccounts);
-    var slots = new Scenario(21, "slots", LimitScenarios::bookThreeSlots);
+    var slots =
+        new Scenario(21, "slots", LimitScenarios::bookThreeSlots)
+            .withReader("page", Pages.showSet("bookings"));
     return List.of(
         lastUnit.defineBug(
             "check-first", "compensate", serve(FRONT, "reserve", Inventory::reserveAfterCheck)),
@@ -104,6 +112,9 @@ final class LimitScenarios {
                         .isPresent())
             .count();
     trial.expectEqual("count of discounted orders", discountCount, 1);
+    for (int offset = 1; offset <= 2; offset++) {
+      trial.call(BACK, "receipt", trial.buildRequest().with("id", trial.id() + offset));
+    }
   }
 
   private static void withdrawFromBothAccounts(Trial trial) {

@@ -10,8 +10,10 @@ import com.woodvale.platform.Handler;
 import com.woodvale.platform.Role;
 import com.woodvale.scenario.Trial.Call;
 import com.woodvale.scenario.Variant.Placement;
+import com.woodvale.shop.Billing;
 import com.woodvale.shop.Cashback;
 import com.woodvale.shop.GiftCards;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Wallets;
 import com.woodvale.util.Document;
 import com.woodvale.util.Threads;
@@ -26,8 +28,13 @@ final class LockScenarios {
 
   static List<Variant> defineVariants() {
     var open = serve(BACK, "open", Wallets::openWallet);
-    var wallet = new Scenario(10, "wallet", trial -> debitTwice(trial, FRONT, "bill"), open);
-    var card = new Scenario(11, "gift-card", trial -> debitTwice(trial, BACK, "debit"), open);
+    var wallet =
+        new Scenario(10, "wallet", trial -> debitTwice(trial, FRONT, "bill"), open)
+            .withReader("page", Pages.showValue("balance"))
+            .withReader("reward", Billing.payReward("balance"));
+    var card =
+        new Scenario(11, "gift-card", trial -> debitTwice(trial, BACK, "debit"), open)
+            .withReader("page", Pages.showValue("balance"));
     var cashback =
         new Scenario(
                 20,
@@ -36,6 +43,8 @@ final class LockScenarios {
                 open,
                 serve(FRONT, "enroll", Cashback::enrollWallet),
                 serve(FRONT, "debit", Wallets::debitUnderWalletLock))
+            .withReader("page", Pages.showValue("balance"))
+            .withReader("reward", Billing.payReward("balance"))
             .withPacing(Scenario.Pacing.EXCLUSIVE);
     return List.of(
         wallet.defineBug(

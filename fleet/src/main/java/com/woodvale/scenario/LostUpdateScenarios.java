@@ -5,10 +5,14 @@ import static com.woodvale.platform.Role.FRONT;
 import static com.woodvale.scenario.Scenario.serve;
 
 import com.woodvale.scenario.Trial.Call;
+import com.woodvale.shop.Billing;
+import com.woodvale.shop.DueEntities;
 import com.woodvale.shop.Inventory;
 import com.woodvale.shop.Invoices;
 import com.woodvale.shop.Loyalty;
+import com.woodvale.shop.Pages;
 import com.woodvale.util.Document;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,17 +23,23 @@ final class LostUpdateScenarios {
   static List<Variant> defineVariants() {
     var stock =
         new Scenario(
-            1,
-            "stock",
-            LostUpdateScenarios::reserveTwice,
-            serve(BACK, "stock", Inventory::setStock));
+                1,
+                "stock",
+                LostUpdateScenarios::reserveTwice,
+                serve(BACK, "stock", Inventory::setStock))
+            .withReader("page", Pages.showValue("stock"));
     var points =
         new Scenario(
-            5,
-            "points",
-            LostUpdateScenarios::redeemWhileEarning,
-            serve(BACK, "earn", Loyalty::earnPoints));
-    var sequences = new Scenario(5, "sequences", LostUpdateScenarios::drawNumbers);
+                5,
+                "points",
+                LostUpdateScenarios::redeemWhileEarning,
+                serve(BACK, "earn", Loyalty::earnPoints),
+                serve(FRONT, "enroll", DueEntities::markDue),
+                DueEntities.defineJob(Duration.ofSeconds(1), Billing.payReward("points")))
+            .withReader("page", Pages.showValue("points"));
+    var sequences =
+        new Scenario(5, "sequences", LostUpdateScenarios::drawNumbers)
+            .withReader("page", Pages.showDocument("numbers"));
     return List.of(
         stock.defineBug(
             "write-back", "decrement", serve(FRONT, "reserve", Inventory::reserveThroughWarehouse)),
@@ -68,6 +78,9 @@ final class LostUpdateScenarios {
         new Call(FRONT, "redeem", trial.buildRequest().with("amount", 80)),
         new Call(BACK, "earn", trial.buildRequest().with("amount", 35)));
     trial.expectEqual("points", trial.readLong("points"), points - 80 + 35);
+    trial.openGatewayAccount();
+    trial.call(FRONT, "enroll", trial.buildRequest());
+    trial.waitForTasks(1);
   }
 
   private static void drawNumbers(Trial trial) {

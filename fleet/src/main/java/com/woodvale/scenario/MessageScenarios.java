@@ -6,10 +6,12 @@ import static com.woodvale.scenario.Scenario.serve;
 
 import com.woodvale.platform.Component.Subscriber;
 import com.woodvale.scenario.Variant.Placement;
+import com.woodvale.shop.Billing;
 import com.woodvale.shop.Intake;
 import com.woodvale.shop.Inventory;
 import com.woodvale.shop.Invoices;
 import com.woodvale.shop.Loyalty;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Tracking;
 import com.woodvale.util.Document;
 import java.util.Collections;
@@ -28,21 +30,35 @@ public final class MessageScenarios {
   static List<Variant> defineVariants() {
     var publish = serve(FRONT, "advance", Tracking::publishUpdates);
     var enqueue = serve(FRONT, "submit", Intake::enqueueRequest);
-    var parcel = new Scenario(14, "parcel", MessageScenarios::advanceParcel, publish);
-    var history = new Scenario(14, "history", MessageScenarios::appendHistory, publish);
+    var parcel =
+        new Scenario(14, "parcel", MessageScenarios::advanceParcel, publish)
+            .withReader("page", Pages.showDocument("parcel"));
+    var history =
+        new Scenario(14, "history", MessageScenarios::appendHistory, publish)
+            .withReader("page", Pages.showList("history"));
     var allocation =
         new Scenario(
-            14,
-            "allocation",
-            MessageScenarios::competeForLastUnit,
-            enqueue,
-            serve(BACK, "stock", Inventory::setStock));
-    var invoice = new Scenario(15, "invoice", MessageScenarios::submitOrder);
-    var event = new Scenario(19, "event", MessageScenarios::deliverEventTwice, enqueue);
-    var webhook = new Scenario(22, WEBHOOK_SCENARIO, MessageScenarios::sendWebhooks);
+                14,
+                "allocation",
+                MessageScenarios::competeForLastUnit,
+                enqueue,
+                serve(BACK, "stock", Inventory::setStock))
+            .withReader("page", Pages.showHash("allocations"));
+    var invoice =
+        new Scenario(15, "invoice", MessageScenarios::submitOrder)
+            .withReader("page", Pages.showDocument("invoice"))
+            .withReader("collect", Billing.chargeAmount(Pages.showDocument("invoice")));
+    var event =
+        new Scenario(19, "event", MessageScenarios::deliverEventTwice, enqueue)
+            .withReader("page", Pages.showValue("points"))
+            .withReader("reward", Billing.payReward("points"));
+    var webhook =
+        new Scenario(22, WEBHOOK_SCENARIO, MessageScenarios::sendWebhooks)
+            .withReader("page", Pages.showValue("milestone"));
     return List.of(
-        parcel.defineBug(
-            "two-consumers", "version-guard", new Subscriber(2, Tracking::storeUpdate)),
+        parcel
+            .defineBug("two-consumers", "version-guard", new Subscriber(2, Tracking::storeUpdate))
+            .withExpectation(Expectation.CONFIRMED),
         parcel.defineTwin("version-guard", new Subscriber(2, Tracking::storeUpdateIfNewer)),
         parcel
             .defineTwin("one-consumer", new Subscriber(1, Tracking::storeUpdate))

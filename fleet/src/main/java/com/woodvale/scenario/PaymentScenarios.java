@@ -7,6 +7,7 @@ import static com.woodvale.scenario.Scenario.serve;
 import com.woodvale.platform.Component.Subscriber;
 import com.woodvale.scenario.Trial.Call;
 import com.woodvale.shop.Orders;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.Payments;
 import com.woodvale.util.Document;
 import java.util.List;
@@ -17,12 +18,21 @@ final class PaymentScenarios {
 
   static List<Variant> defineVariants() {
     var create = serve(BACK, "create", Orders::createOrder);
-    var payment = new Scenario(3, "payment", PaymentScenarios::payTwice, create);
-    var repeatedCreate = new Scenario(7, "repeated-create", PaymentScenarios::createTwice);
-    var repeatedCancel = new Scenario(7, "repeated-cancel", PaymentScenarios::cancelTwice, create);
+    var payment =
+        new Scenario(3, "payment", PaymentScenarios::payTwice, create)
+            .withReader("page", Pages.showDocument("order"));
+    var repeatedCreate =
+        new Scenario(7, "repeated-create", PaymentScenarios::createTwice)
+            .withReader("page", Pages.showDocument("order"));
+    var repeatedCancel =
+        new Scenario(7, "repeated-cancel", PaymentScenarios::cancelTwice, create)
+            .withReader("page", Pages.showDocument("order"));
     var confirmation =
-        new Scenario(7, "confirmation", PaymentScenarios::confirmByWebhookAndRedirect, create);
-    var transition = new Scenario(8, "transition", PaymentScenarios::payAndCancel, create);
+        new Scenario(7, "confirmation", PaymentScenarios::confirmByWebhookAndRedirect, create)
+            .withReader("page", Pages.showDocument("order"));
+    var transition =
+        new Scenario(8, "transition", PaymentScenarios::payAndCancel, create)
+            .withReader("page", Pages.showDocument("order"));
     return List.of(
         payment.defineBug(
             "check-first", "compare-and-set", serve(FRONT, "pay", Payments::payIfPending)),

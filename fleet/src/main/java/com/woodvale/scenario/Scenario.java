@@ -38,6 +38,13 @@ public record Scenario(
     this(row, name, workload, List.of(sharedComponents), Pacing.TRIAL_RATE);
   }
 
+  /** Adds a reader, on the BACK service, to every variant. */
+  Scenario withReader(String operation, Handler handler) {
+    List<Component> components = new ArrayList<>(sharedComponents);
+    components.add(serveReader(Role.BACK, operation, handler));
+    return new Scenario(row, name, workload, List.copyOf(components), pacing);
+  }
+
   Scenario withPacing(Pacing required) {
     return new Scenario(row, name, workload, sharedComponents, required);
   }
@@ -50,16 +57,31 @@ public record Scenario(
     return defineVariant(variantName, null, components);
   }
 
+  /** Defines a race that has no fix, because its owner accepts it. */
+  Variant defineRace(String variantName, Expectation expectation, Component... components) {
+    return defineTwin(variantName, components).withExpectation(expectation);
+  }
+
   private Variant defineVariant(
       String variantName, @Nullable String fixName, Component... ownComponents) {
     List<Component> components = new ArrayList<>(sharedComponents);
     components.addAll(List.of(ownComponents));
     components.add(serve(PEER, "review", Shop::reviewRequest));
     return new Variant(
-        this, name + "/" + variantName, fixName, List.copyOf(components), Variant.Placement.ANY);
+        this,
+        name + "/" + variantName,
+        fixName,
+        List.copyOf(components),
+        Variant.Placement.ANY,
+        fixName == null ? Expectation.CORRECT : Expectation.HIGH);
   }
 
   static Component serve(Role role, String operation, Handler handler) {
-    return new Component.Endpoint(role, operation, handler);
+    return new Component.Endpoint(role, operation, handler, false);
+  }
+
+  /** Defines an endpoint that every trial calls after its audit, with only the entity's id. */
+  static Component serveReader(Role role, String operation, Handler handler) {
+    return new Component.Endpoint(role, operation, handler, true);
   }
 }

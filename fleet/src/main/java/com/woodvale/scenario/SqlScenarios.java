@@ -8,6 +8,8 @@ import com.woodvale.platform.Component;
 import com.woodvale.platform.Component.Subscriber;
 import com.woodvale.platform.Handler;
 import com.woodvale.scenario.Trial.Call;
+import com.woodvale.shop.Billing;
+import com.woodvale.shop.Pages;
 import com.woodvale.shop.SqlOrders;
 import com.woodvale.shop.SqlOrders.Limit;
 import com.woodvale.shop.SqlStock;
@@ -31,17 +33,26 @@ public final class SqlScenarios {
   static List<Variant> defineVariants() {
     var create = serve(BACK, "stock", SqlStock::createStock);
     var insert = serve(BACK, "insert", SqlOrders::insertOrder);
-    var row = new Scenario(25, "row", SqlScenarios::reserveTwice, create);
-    var first = new Scenario(26, "first-order", trial -> exceedCount(trial, 1), create, insert);
+    var row =
+        new Scenario(25, "row", SqlScenarios::reserveTwice, create)
+            .withReader("page", SqlStock::showStock);
+    var first =
+        new Scenario(26, "first-order", trial -> exceedCount(trial, 1), create, insert)
+            .withReader("page", SqlOrders::showOrders);
     var count =
         new Scenario(
-            27,
-            "order-count",
-            trial -> exceedCount(trial, SqlOrders.MAX_ORDER_COUNT),
-            create,
-            insert);
-    var credit = new Scenario(27, "credit", SqlScenarios::exceedCredit, create, insert);
-    var emptyLock = new Scenario(28, "empty-lock", trial -> exceedCount(trial, 1), create);
+                27,
+                "order-count",
+                trial -> exceedCount(trial, SqlOrders.MAX_ORDER_COUNT),
+                create,
+                insert)
+            .withReader("page", SqlOrders::showOrders);
+    var credit =
+        new Scenario(27, "credit", SqlScenarios::exceedCredit, create, insert)
+            .withReader("page", SqlOrders::showOrders);
+    var emptyLock =
+        new Scenario(28, "empty-lock", trial -> exceedCount(trial, 1), create)
+            .withReader("page", SqlOrders::showOrders);
     var eviction =
         new Scenario(
             29,
@@ -51,7 +62,12 @@ public final class SqlScenarios {
             serve(FRONT, "read", SqlStock::readThroughCache));
     var publish =
         new Scenario(
-            30, "publish", SqlScenarios::submitOrder, new Subscriber(1, SqlOrders::invoiceOrder));
+                30,
+                "publish",
+                SqlScenarios::submitOrder,
+                new Subscriber(1, SqlOrders::invoiceOrder))
+            .withReader("page", Pages.showDocument("invoice"))
+            .withReader("collect", Billing.chargeAmount(Pages.showDocument("invoice")));
     return List.of(
         row.defineBug("read-committed", "for-update", serveOrder(SqlStock::reserveAtReadCommitted)),
         row.defineTwin("version", serveOrder(SqlStock::reserveWithVersion)),
@@ -82,10 +98,12 @@ public final class SqlScenarios {
             serveOrder(Limit.FIRST_ORDER_FOR_UPDATE::placeAtReadCommitted)),
         emptyLock.defineTwin(
             "parent-lock", serveOrder(Limit.FIRST_ORDER_FOR_UPDATE::placeUnderParentLock)),
-        eviction.defineBug(
-            "before-commit",
-            "after-commit",
-            serve(BACK, "restock", SqlStock::restockEvictingBeforeCommit)),
+        eviction
+            .defineBug(
+                "before-commit",
+                "after-commit",
+                serve(BACK, "restock", SqlStock::restockEvictingBeforeCommit))
+            .withExpectation(Expectation.CONFIRMED),
         eviction.defineTwin(
             "after-commit", serve(BACK, "restock", SqlStock::restockEvictingAfterCommit)),
         publish.defineBug(

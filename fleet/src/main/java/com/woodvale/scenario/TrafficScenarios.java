@@ -48,7 +48,8 @@ final class TrafficScenarios {
             "call-tree",
             serve(PEER, "submit", Checkout::submitOrder),
             serve(PEER, "step", Checkout::runStep)),
-        once.defineBug("rewrite", "increment", serve(FRONT, "return", Inventory::receiveReturn)),
+        once.defineBug("rewrite", "increment", serve(FRONT, "return", Inventory::receiveReturn))
+            .withExpectation(Expectation.CONFIRMED),
         once.defineTwin("increment", serve(FRONT, "return", Inventory::receiveReturnAtomically)),
         lastUnit.defineBug(
             "check-first", "compensate", serve(BACK, "sell", Inventory::sellIfAvailable)),

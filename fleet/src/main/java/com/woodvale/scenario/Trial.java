@@ -1,6 +1,7 @@
 package com.woodvale.scenario;
 
 import com.woodvale.gateway.GatewayPaths;
+import com.woodvale.platform.Component;
 import com.woodvale.platform.Role;
 import com.woodvale.platform.Shop;
 import com.woodvale.store.Key;
@@ -57,8 +58,14 @@ public final class Trial {
   /**
    * If the workload throws, the gateway account stays open, because live calls may still arrive.
    */
-  public void runWorkload(Scenario scenario) {
-    scenario.workload().accept(this);
+  public void runWorkload(Variant variant) {
+    variant.scenario().workload().accept(this);
+    for (Component component : variant.components()) {
+      if (component instanceof Component.Endpoint endpoint && endpoint.isReader()) {
+        openGatewayAccount();
+        call(endpoint.role(), endpoint.operation(), buildRequest());
+      }
+    }
     if (hasGatewayAccount) {
       callGateway(GatewayPaths.CLOSE_ACCOUNT, 0);
     }
@@ -162,8 +169,10 @@ public final class Trial {
   }
 
   void openGatewayAccount() {
-    callGateway(GatewayPaths.OPEN_ACCOUNT, 0);
-    hasGatewayAccount = true;
+    if (!hasGatewayAccount) {
+      callGateway(GatewayPaths.OPEN_ACCOUNT, 0);
+      hasGatewayAccount = true;
+    }
   }
 
   long readNetChargeCount() {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One implementation of a scenario: a bug or a correct twin.
+ * One implementation of a scenario: a bug, an accepted race or a correct twin.
  *
  * @param fixName for a bug, the twin whose components replace it in the fixed build; else null
  */
@@ -14,7 +14,8 @@ public record Variant(
     String name,
     @Nullable String fixName,
     List<Component> components,
-    Placement placement) {
+    Placement placement,
+    Expectation expectation) {
   /** The instance count that the variant needs for its BACK service. */
   public enum Placement {
     ANY,
@@ -23,10 +24,14 @@ public record Variant(
   }
 
   public boolean isBug() {
-    return fixName != null;
+    return expectation.isBug();
   }
 
   Variant withPlacement(Placement required) {
-    return new Variant(scenario, name, fixName, components, required);
+    return new Variant(scenario, name, fixName, components, required, expectation);
+  }
+
+  Variant withExpectation(Expectation expected) {
+    return new Variant(scenario, name, fixName, components, placement, expected);
   }
 }

@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 
 /** Every bug and twin. */
 public final class Variants {
+  /** Rows from this one on run only when they are selected, which keeps a default run small. */
+  public static final int FIRST_CORPUS_ROW = 60;
+
   public static final List<Variant> ALL =
       Stream.of(
               TrafficScenarios.defineVariants(),

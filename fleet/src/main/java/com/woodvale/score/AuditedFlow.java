@@ -3,7 +3,9 @@ package com.woodvale.score;
 import com.woodvale.load.FlowAudit;
 import com.woodvale.load.HostAudit;
 import com.woodvale.plan.Flow;
+import com.woodvale.platform.Shop;
 import com.woodvale.platform.Traits;
+import com.woodvale.scenario.Expectation;
 import com.woodvale.scenario.Harm;
 import com.woodvale.scenario.Variant;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One flow's audit, summed over all hosts. In the fixed build, no flow is a bug. */
@@ -20,6 +23,7 @@ public record AuditedFlow(
     int row,
     String namespace,
     boolean bug,
+    Expectation expectation,
     Traits traits,
     FlowAudit.Counts counts,
     @Nullable Harm firstHarm,
@@ -46,12 +50,14 @@ public record AuditedFlow(
               .findFirst()
               .orElse(null);
       Variant variant = flow.variant();
+      Expectation expectation = variant.expectation().adjustForBuild(isFixedBuild);
       merged.add(
           new AuditedFlow(
               variant.name(),
               variant.scenario().row(),
               flow.namespace(),
-              variant.isBug() && !isFixedBuild,
+              expectation.isBug(),
+              expectation,
               flow.traits(),
               counts,
               firstHarm,
@@ -63,11 +69,11 @@ public record AuditedFlow(
   /** Returns the ways in which the flow did not behave as planted, whatever the detector said. */
   public List<String> listErrors() {
     List<String> errors = new ArrayList<>();
-    if (bug && firstHarm == null) {
+    if (expectation.isRace() && firstHarm == null) {
       errors.add(
-          formatName() + ": the planted bug did no harm in " + counts.completed() + " trials");
+          formatName() + ": the planted race did no harm in " + counts.completed() + " trials");
     }
-    if (!bug && firstHarm != null) {
+    if (!expectation.isRace() && firstHarm != null) {
       errors.add(formatName() + ": a correct flow did harm: " + firstHarm.description());
     }
     if (counts.failed() > 0) {
@@ -79,5 +85,11 @@ public record AuditedFlow(
 
   String formatName() {
     return "row " + row + " " + flow + " (" + namespace + ")";
+  }
+
+  /** Returns whether the finding's contested key is one of this flow's request counters or logs. */
+  boolean isBookkeeping(Finding finding) {
+    return Stream.of("requests", "log", Shop.FINISHED_TASKS)
+        .anyMatch(finding.listKeyWords()::contains);
   }
 }

@@ -3,6 +3,7 @@ package com.woodvale.score;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.woodvale.scenario.Harm;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +39,32 @@ public record FlowScore(
         / 1000.0;
   }
 
+  /** Returns the verdict on the flow's keys other than request counters and logs. */
+  @JsonProperty
+  public Verdict verdict() {
+    return streamFindings()
+        .filter(finding -> !audit.isBookkeeping(finding))
+        .map(Finding::toVerdict)
+        .min(Comparator.naturalOrder())
+        .orElse(Verdict.NONE);
+  }
+
+  /** Returns the distinct reasons of the inconclusive findings. Each names a remedy. */
+  @JsonProperty
+  public List<String> openQuestions() {
+    return otherFindings.stream()
+        .filter(finding -> finding.toVerdict() == Verdict.INCONCLUSIVE)
+        .map(Finding::reason)
+        .distinct()
+        .toList();
+  }
+
+  boolean hasDismissedHarm() {
+    return audit.bug()
+        && audit.firstHarm() != null
+        && (verdict() == Verdict.REFUTED || verdict() == Verdict.BENIGN);
+  }
+
   Stream<Finding> streamFindings() {
     return Stream.of(trueReports, falseReports, otherFindings).flatMap(List::stream);
   }
@@ -47,27 +74,48 @@ public record FlowScore(
     for (Finding report : falseReports) {
       errors.add(audit.formatName() + ": false report " + report.id() + ": " + report.summary());
     }
-    if (audit.bug() && !hasTrueReport()) {
-      String related =
-          otherFindings.stream()
-              .map(
-                  finding ->
-                      "\n    "
-                          + finding.id()
-                          + " "
-                          + finding.state()
-                          + " "
-                          + finding.resources().get(0)
-                          + ": "
-                          + finding.reason())
-              .collect(Collectors.joining());
+
+    if (!hasExpectedVerdict()) {
       errors.add(
-          audit.formatName()
-              + ": missed, with "
-              + otherFindings.size()
-              + " related findings"
-              + related);
+          "%s: %s: the verdict is %s, expected %s%s"
+              .formatted(
+                  audit.formatName(),
+                  describeWrongVerdict(),
+                  verdict(),
+                  audit.expectation(),
+                  hasTrueReport() ? "" : formatOtherFindings()));
     }
     return errors;
+  }
+
+  /** False reports are counted separately. */
+  private boolean hasExpectedVerdict() {
+    return switch (audit.expectation()) {
+      case HIGH -> verdict() == Verdict.HIGH;
+      case CONFIRMED -> hasTrueReport();
+      case INCONCLUSIVE -> verdict() == Verdict.INCONCLUSIVE || !falseReports.isEmpty();
+      case BENIGN -> verdict() == Verdict.BENIGN || !falseReports.isEmpty();
+      case AT_MOST_LOW, CORRECT -> true;
+    };
+  }
+
+  private String describeWrongVerdict() {
+    if (hasDismissedHarm()) {
+      return "missed, and its audited harm was dismissed";
+    }
+    return audit.bug() && !hasTrueReport() ? "missed" : "wrong verdict";
+  }
+
+  private String formatOtherFindings() {
+    return otherFindings.stream()
+        .map(
+            finding ->
+                "%n    %s %s %s: %s"
+                    .formatted(
+                        finding.id(),
+                        finding.state(),
+                        finding.resources().get(0),
+                        finding.reason()))
+        .collect(Collectors.joining());
   }
 }

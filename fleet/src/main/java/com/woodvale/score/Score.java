@@ -35,8 +35,26 @@ public record Score(
   @JsonProperty
   public long safe() {
     return flows.stream()
-        .filter(flow -> !flow.audit().bug() && flow.audit().counts().completed() > 0)
+        .filter(
+            flow -> !flow.audit().expectation().isRace() && flow.audit().counts().completed() > 0)
         .count();
+  }
+
+  /** Returns the number of flows that race but are not bugs. */
+  @JsonProperty
+  public long acceptedRaces() {
+    return flows.stream().filter(flow -> flow.audit().expectation().isRace()).count() - planted();
+  }
+
+  /** Returns the number of bugs that did harm and ended refuted or benign. */
+  @JsonProperty
+  public long dismissed() {
+    return flows.stream().filter(FlowScore::hasDismissedHarm).count();
+  }
+
+  @JsonProperty
+  public long openQuestions() {
+    return flows.stream().mapToLong(flow -> flow.openQuestions().size()).sum();
   }
 
   @JsonProperty

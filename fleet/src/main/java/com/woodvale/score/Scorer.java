@@ -1,23 +1,18 @@
 package com.woodvale.score;
 
-import com.woodvale.platform.Shop;
+import com.woodvale.scenario.Expectation;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Attributes each finding to the flow whose namespace is a word of its contested key. A report is
- * true only on a bug's flow, and only if that key is not one of the flow's metrics or logs.
+ * true only on a bug's flow or as a low one on a race that permits that, and only if that key is
+ * not one of the flow's metrics or logs.
  */
 public record Scorer(List<AuditedFlow> flows) {
-  private static final Pattern WORD_SEPARATOR = Pattern.compile("[^a-z]+");
-  private static final Set<String> BOOKKEEPING_NOUNS =
-      Set.of("requests", "log", Shop.FINISHED_TASKS);
 
   public Score scoreFindings(
       List<Finding> findings, long queuedReplayCount, long replayedGatewayCallCount) {
@@ -29,10 +24,9 @@ public record Scorer(List<AuditedFlow> flows) {
     }
     List<Finding> unattributed = new ArrayList<>();
     for (Finding finding : findings) {
-      List<String> words =
-          finding.resources().stream().limit(1).flatMap(WORD_SEPARATOR::splitAsStream).toList();
+
       FlowScore score =
-          words.stream()
+          finding.listKeyWords().stream()
               .map(scoresByNamespace::get)
               .filter(Objects::nonNull)
               .findFirst()
@@ -41,7 +35,7 @@ public record Scorer(List<AuditedFlow> flows) {
         unattributed.add(finding);
       } else if (!finding.isReport()) {
         score.otherFindings().add(finding);
-      } else if (score.audit().bug() && Collections.disjoint(words, BOOKKEEPING_NOUNS)) {
+      } else if (isTrueReport(score.audit(), finding)) {
         score.trueReports().add(finding);
       } else {
         score.falseReports().add(finding);
@@ -52,5 +46,12 @@ public record Scorer(List<AuditedFlow> flows) {
         unattributed,
         queuedReplayCount,
         replayedGatewayCallCount);
+  }
+
+  private static boolean isTrueReport(AuditedFlow flow, Finding report) {
+    return !flow.isBookkeeping(report)
+        && (flow.bug()
+            || (flow.expectation() == Expectation.AT_MOST_LOW
+                && report.toVerdict() == Verdict.LOW));
   }
 }

@@ -140,4 +140,13 @@ public final class SqlOrders {
       shop.saveDocument(shop.getKey("invoice", message), Document.of("amount", amount));
     }
   }
+
+  public static Document showOrders(Shop shop, Document request) {
+    return Document.of(
+        "orders",
+        shop.repository().listOrderAmounts(request.getId(), false).stream()
+            .sorted()
+            .toList()
+            .toString());
+  }
 }

@@ -153,4 +153,9 @@ public final class SqlStock {
             });
     return RESERVED;
   }
+
+  public static Document showStock(Shop shop, Document request) {
+    return Document.of(
+        "quantity", shop.repository().findStock(request.getId(), false).getQuantity());
+  }
 }
