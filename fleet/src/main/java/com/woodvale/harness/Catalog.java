@@ -56,7 +56,7 @@ record Catalog(
                 flow ->
                     new Invariant(
                         flow.namespace() + "_milestone_is_monotonic",
-                        flow.traits().keyStyle().formatKey(flow.namespace(), "milestone", "*"),
+                        flow.traits().formatKey(flow.namespace(), "milestone", "*"),
                         "int(value) >= int(previous)"))
             .toList();
     return new Catalog(services, dependencies, invariants);

@@ -1,7 +1,9 @@
 package com.woodvale.harness;
 
+import com.woodvale.plan.Flow;
 import com.woodvale.plan.FlowGenerator;
 import com.woodvale.plan.Topology;
+import com.woodvale.platform.Component;
 import com.woodvale.scenario.SqlScenarios;
 import com.woodvale.sql.SqlEngine;
 import com.woodvale.util.Address;
@@ -48,11 +50,22 @@ final class DatabaseServer {
         .filter(flow -> flow.sql() != null)
         .flatMap(
             flow ->
-                engine
-                    .listSchemaStatements(
-                        flow.namespace(), SqlScenarios.hasUniqueIndex(flow.variant()))
-                    .stream())
+                listFlowStatements(flow, engine).stream().map(flow.getSqlNames()::rewriteStatement))
         .toList();
+  }
+
+  private static List<String> listFlowStatements(Flow flow, SqlEngine engine) {
+    List<String> statements =
+        new ArrayList<>(
+            engine.listSchemaStatements(
+                flow.namespace(), SqlScenarios.hasUniqueIndex(flow.variant())));
+    for (Component component : flow.variant().components()) {
+      if (component instanceof Component.Table table) {
+        statements.add(
+            engine.formatCreateTable(flow.namespace() + "_" + table.name(), table.columns()));
+      }
+    }
+    return statements;
   }
 
   static void startServer(Topology topology, SqlEngine engine, ProcessGroup processes)

@@ -2,6 +2,7 @@ package com.woodvale.host;
 
 import com.woodvale.gateway.Gateway;
 import com.woodvale.platform.ResponseStyle;
+import com.woodvale.platform.Traits;
 import com.woodvale.util.Http;
 import java.io.IOException;
 
@@ -18,6 +19,7 @@ public final class GatewayMain {
                 gateway.handleCall(
                     exchange.getRequestURI().getPath(),
                     body,
-                    exchange.getRequestHeaders().getFirst("Idempotency-Key"))));
+                    exchange.getRequestHeaders().getFirst("Idempotency-Key")),
+                Traits.PLAIN));
   }
 }

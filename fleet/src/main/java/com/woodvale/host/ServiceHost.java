@@ -91,8 +91,10 @@ final class ServiceHost {
         if (component instanceof Component.Endpoint endpoint) {
           routes.put(
               ServiceClient.formatPath(
-                  topology.getServiceName(serviceIndex), flow.namespace(), endpoint.operation()),
-              request -> handleRequest(shop, endpoint, request));
+                  topology.getServiceName(serviceIndex),
+                  flow.namespace(),
+                  flow.traits().naming().rename(endpoint.operation())),
+              request -> handleRequest(shop, endpoint, flow.traits().decodeMessage(request)));
         } else if (component instanceof Component.Subscriber subscriber) {
           for (int threadIndex = 0; threadIndex < subscriber.threadCount(); threadIndex++) {
             new Thread(
@@ -116,7 +118,9 @@ final class ServiceHost {
     if (endpoint.role() != Role.PEER) {
       shop.traits().bookkeeping().recordRequest(shop, endpoint.operation(), request);
     }
-    return shop.traits().responseStyle().buildResponse(endpoint.handler().handle(shop, request));
+    return shop.traits()
+        .responseStyle()
+        .buildResponse(endpoint.handler().handle(shop, request), shop.traits());
   }
 
   private static void runJob(Shop shop, Component.Job job) {

@@ -7,6 +7,7 @@ import com.woodvale.scenario.Variant;
 import com.woodvale.sql.SqlDatabase;
 import com.woodvale.sql.SqlEngine;
 import com.woodvale.sql.SqlLibrary;
+import com.woodvale.sql.SqlNames;
 import com.woodvale.store.Redis;
 import com.woodvale.util.Address;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,11 @@ public record Flow(
         sql == null
             ? null
             : SqlDatabase.getDatabase(sql.engine, sql.address)
-                .createRepository(sql.library, namespace));
+                .createRepository(sql.library, getSqlNames()));
+  }
+
+  public SqlNames getSqlNames() {
+    return new SqlNames(namespace, traits.naming()::rename);
   }
 
   public record SqlAccess(SqlEngine engine, Address address, SqlLibrary library) {}

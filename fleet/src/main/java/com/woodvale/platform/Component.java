@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** An entry point of a flow's service code. */
+/** An entry point of a flow's service code, or a table that it needs. */
 public sealed interface Component {
   default Role role() {
     return Role.BACK;
@@ -20,4 +20,7 @@ public sealed interface Component {
 
   /** Runs on every instance, with {@code delay} between runs. */
   record Job(Duration delay, Consumer<Shop> task) implements Component {}
+
+  /** The table {@code shop_NAME}, with a generated {@code id} before the {@code columns} (DDL). */
+  record Table(String name, String columns) implements Component {}
 }

@@ -24,7 +24,7 @@ public record ConsumerLoop(Shop shop, Component.Subscriber subscriber) implement
   }
 
   private void handleMessage(String body) {
-    Document message = Document.parse(body);
+    Document message = shop.traits().decodeMessage(Document.parse(body));
     subscriber.handler().accept(shop, message);
     shop.countFinishedTask(message);
   }

@@ -7,10 +7,12 @@ import java.net.http.HttpRequest;
 /** Calls the third-party gateway about the entity of a request. Thread-safe. */
 public final class GatewayClient {
   private final String namespace;
+  private final IdFormat idFormat;
   private final Discovery discovery;
 
-  GatewayClient(String namespace, Discovery discovery) {
+  GatewayClient(String namespace, IdFormat idFormat, Discovery discovery) {
     this.namespace = namespace;
+    this.idFormat = idFormat;
     this.discovery = discovery;
   }
 
@@ -24,7 +26,7 @@ public final class GatewayClient {
 
   private HttpRequest.Builder buildRequest(String path, Document request) {
     Document body =
-        Document.of("reference", namespace + "-" + request.getId())
+        Document.of("reference", namespace + "-" + idFormat.formatId(request.getId()))
             .with("amount", request.getLong("amount"));
     return Http.buildPost(discovery.getGateway(request.getId()).toUri(path), body);
   }

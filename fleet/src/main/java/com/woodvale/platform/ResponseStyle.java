@@ -2,28 +2,33 @@ package com.woodvale.platform;
 
 import com.woodvale.util.Document;
 import com.woodvale.util.Http;
-import java.util.UUID;
 
 /** How a flow maps a handler's result to an HTTP response. */
 public enum ResponseStyle {
-  /** A refusal has status 409. */
-  STATUS_CODE,
-  /** Every response has status 200. */
-  ALWAYS_OK,
-  /** Every response has status 200, a result code, a random request id and a timestamp. */
-  ENVELOPE;
+  STATUS_CODE(200, 409),
+  ALWAYS_OK(200, 200),
+  /** Every response has a result code, a generated request id and a timestamp. */
+  ENVELOPE(200, 200),
+  CREATED_OR_UNPROCESSABLE(201, 422),
+  ACCEPTED_OR_UNAVAILABLE(202, 503);
 
-  public Http.Response buildResponse(Document result) {
-    return switch (this) {
-      case STATUS_CODE -> new Http.Response(result.isAccepted() ? 200 : 409, result);
-      case ALWAYS_OK -> new Http.Response(200, result);
-      case ENVELOPE ->
-          new Http.Response(
-              200,
-              result
-                  .with("code", result.isAccepted() ? 0 : 1)
-                  .with("request_id", UUID.randomUUID().toString())
-                  .with("served_at", System.currentTimeMillis()));
-    };
+  private final int acceptanceStatus;
+  private final int refusalStatus;
+
+  ResponseStyle(int acceptanceStatus, int refusalStatus) {
+    this.acceptanceStatus = acceptanceStatus;
+    this.refusalStatus = refusalStatus;
+  }
+
+  public Http.Response buildResponse(Document result, Traits traits) {
+    Document body =
+        this == ENVELOPE
+            ? result
+                .with("code", result.isAccepted() ? 0 : 1)
+                .with("request_id", traits.stampStyle().createStamp())
+                .with("served_at", System.currentTimeMillis())
+            : result;
+    return new Http.Response(
+        result.isAccepted() ? acceptanceStatus : refusalStatus, traits.encodeMessage(body));
   }
 }

@@ -14,15 +14,17 @@ import java.util.concurrent.CompletableFuture;
 /** Calls the endpoints of one flow. Thread-safe. The request body's hash selects the instance. */
 public final class ServiceClient {
   private final String namespace;
+  private final Traits traits;
   private final Discovery discovery;
 
-  ServiceClient(String namespace, Discovery discovery) {
+  ServiceClient(String namespace, Traits traits, Discovery discovery) {
     this.namespace = namespace;
+    this.traits = traits;
     this.discovery = discovery;
   }
 
   public Document call(Role role, String operation, Document request) {
-    return Http.send(buildRequest(discovery.getServiceIndex(role), operation, request)).body();
+    return sendRequest(buildRequest(discovery.getServiceIndex(role), operation, request));
   }
 
   /** Returns empty after {@code timeout}. The callee may still be running then. */
@@ -30,10 +32,8 @@ public final class ServiceClient {
       Role role, String operation, Document request, Duration timeout) {
     try {
       return Optional.of(
-          Http.send(
-                  buildRequest(discovery.getServiceIndex(role), operation, request)
-                      .timeout(timeout))
-              .body());
+          sendRequest(
+              buildRequest(discovery.getServiceIndex(role), operation, request).timeout(timeout)));
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof HttpTimeoutException) {
         return Optional.empty();
@@ -43,20 +43,21 @@ public final class ServiceClient {
   }
 
   public CompletableFuture<Http.Response> callAsync(Role role, String operation, Document request) {
-    return Http.sendAsync(buildRequest(discovery.getServiceIndex(role), operation, request));
+    return Http.sendAsync(buildRequest(discovery.getServiceIndex(role), operation, request))
+        .thenApply(
+            response ->
+                new Http.Response(response.status(), traits.decodeMessage(response.body())));
   }
 
   /** Calls the peer whose index is the request's {@code peer} field. */
   public Document callPeer(String operation, Document request) {
-    return Http.send(buildRequest(getPeerServiceIndex(request), operation, request)).body();
+    return sendRequest(buildRequest(getPeerServiceIndex(request), operation, request));
   }
 
   /** As {@link #call}, for high request rates. */
   public Document callWithUrlConnection(Role role, String operation, Document request) {
-    String body = request.toString();
-    return Http.postWithUrlConnection(
-            buildUri(discovery.getServiceIndex(role), operation, body.hashCode()), body)
-        .body();
+    String body = traits.encodeMessage(request).toString();
+    return postBody(buildUri(discovery.getServiceIndex(role), operation, body.hashCode()), body);
   }
 
   /**
@@ -65,7 +66,7 @@ public final class ServiceClient {
    */
   public Document callPeerWithUrlConnection(String operation, Document request) {
     URI uri = buildUri(getPeerServiceIndex(request), operation, Long.hashCode(request.getId()));
-    return Http.postWithUrlConnection(uri, request.toString()).body();
+    return postBody(uri, traits.encodeMessage(request).toString());
   }
 
   public String getPeerName(Document request) {
@@ -82,14 +83,25 @@ public final class ServiceClient {
         discovery.getServiceCount());
   }
 
+  private Document sendRequest(HttpRequest.Builder request) {
+    return traits.decodeMessage(Http.send(request).body());
+  }
+
+  private Document postBody(URI uri, String body) {
+    return traits.decodeMessage(Http.postWithUrlConnection(uri, body).body());
+  }
+
   private HttpRequest.Builder buildRequest(int serviceIndex, String operation, Document request) {
     return Http.buildPost(
-        buildUri(serviceIndex, operation, request.toString().hashCode()), request);
+        buildUri(serviceIndex, operation, request.toString().hashCode()),
+        traits.encodeMessage(request));
   }
 
   private URI buildUri(int serviceIndex, String operation, int requestHash) {
     Address instance = discovery.selectInstance(serviceIndex, requestHash);
-    return instance.toUri(formatPath(discovery.getServiceName(serviceIndex), namespace, operation));
+    return instance.toUri(
+        formatPath(
+            discovery.getServiceName(serviceIndex), namespace, traits.naming().rename(operation)));
   }
 
   public static String formatPath(String serviceName, String namespace, String operation) {

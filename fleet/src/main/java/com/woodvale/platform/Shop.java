@@ -40,8 +40,8 @@ public final class Shop {
     this.namespace = namespace;
     this.traits = traits;
     this.redis = redis;
-    this.services = new ServiceClient(namespace, discovery);
-    this.gateway = new GatewayClient(namespace, discovery);
+    this.services = new ServiceClient(namespace, traits, discovery);
+    this.gateway = new GatewayClient(namespace, traits.idFormat(), discovery);
   }
 
   public Traits traits() {
@@ -64,13 +64,22 @@ public final class Shop {
     return gateway;
   }
 
+  public String formatId(long id) {
+    return traits.idFormat().formatId(id);
+  }
+
+  /** Returns a request about the entity whose id {@link #formatId} returned. */
+  public Document parseEntity(String id) {
+    return Document.of("id", traits.idFormat().parseId(id));
+  }
+
   /** Returns a key of the request's entity. All keys of one entity are on one shard. */
   public Key getKey(String noun, Document request) {
     return getKey(noun, request.getId());
   }
 
   public Key getKey(String noun, long id) {
-    return new Key(traits.keyStyle().formatKey(namespace, noun, id), Long.hashCode(id));
+    return new Key(traits.formatKey(namespace, noun, id), Long.hashCode(id));
   }
 
   /** Returns a key that only the request's peer service uses. All its keys are on one shard. */
@@ -82,21 +91,21 @@ public final class Shop {
 
   /** Returns a key that belongs to no entity. All such keys of a flow are on one shard. */
   public Key getSharedKey(String noun, String name) {
-    return new Key(traits.keyStyle().formatKey(namespace, noun, name), namespace.hashCode());
+    return new Key(traits.formatKey(namespace, noun, name), namespace.hashCode());
   }
 
   /** Returns an empty document if {@code key} is absent. */
   public Document loadDocument(Key key) {
     List<String> reply = redis.execute("GET", key);
-    return reply.isEmpty() ? Document.EMPTY : traits.encoding().decode(reply.get(0));
+    return reply.isEmpty() ? Document.EMPTY : traits.decodeValue(reply.get(0));
   }
 
   public void saveDocument(Key key, Document document) {
-    redis.execute("SET", key, traits.encoding().encode(document));
+    redis.execute("SET", key, traits.encodeValue(document));
   }
 
   public RedisCommand buildSaveCommand(Key key, Document document) {
-    return RedisCommand.of("SET", key, traits.encoding().encode(document));
+    return RedisCommand.of("SET", key, traits.encodeValue(document));
   }
 
   /** Applies {@code change} by compare-and-set. Returns its result; a refusal is not stored. */
@@ -113,7 +122,9 @@ public final class Shop {
   }
 
   public void publishMessage(Document message) {
-    traits.queueKind().publishMessage(redis, getQueueKey(), message.toString());
+    traits
+        .queueKind()
+        .publishMessage(redis, getQueueKey(), traits.encodeMessage(message).toString());
   }
 
   Key getQueueKey() {

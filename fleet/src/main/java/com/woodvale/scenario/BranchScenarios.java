@@ -101,7 +101,7 @@ final class BranchScenarios {
         trial
             .buildRequest()
             .with("parts", partCount)
-            .with("amount", trial.random().nextInt(500, 20_000)));
+            .with("amount", trial.drawBalance(500, 20_000)));
     trial.expectEqual(
         "quote part count", trial.readDocument("quote").getFieldNames().size(), partCount);
   }
@@ -113,7 +113,7 @@ final class BranchScenarios {
   }
 
   private static void requestBonus(Trial trial) {
-    long amount = trial.random().nextInt(10, 400);
+    long amount = trial.drawAmount(10, 400);
     trial.call(
         FRONT,
         "request",

@@ -126,7 +126,7 @@ final class CopyScenarios {
   }
 
   private static long createPrice(Trial trial, Role role) {
-    long price = trial.random().nextInt(500, 20_000);
+    long price = trial.drawBalance(500, 20_000);
     trial.call(role, "update", trial.buildRequest().with("amount", price));
     return price;
   }
@@ -150,7 +150,7 @@ final class CopyScenarios {
   }
 
   private static void addLineWhileClosing(Trial trial) {
-    long amount = trial.random().nextInt(500, 20_000);
+    long amount = trial.drawBalance(500, 20_000);
     trial.call(BACK, "open", trial.buildRequest().with("amount", amount));
     trial.raceCalls(
         new Call(FRONT, "add", trial.buildRequest().with("amount", 750)),
@@ -162,7 +162,7 @@ final class CopyScenarios {
   }
 
   private static void addAmounts(Trial trial, String derivedNoun) {
-    long amount = trial.random().nextInt(500, 20_000);
+    long amount = trial.drawBalance(500, 20_000);
     trial.call(FRONT, "add", trial.buildRequest().with("amount", amount));
     trial.raceRequests(
         FRONT,

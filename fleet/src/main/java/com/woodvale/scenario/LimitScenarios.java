@@ -118,7 +118,7 @@ final class LimitScenarios {
   }
 
   private static void withdrawFromBothAccounts(Trial trial) {
-    long balance = trial.random().nextInt(50, 500);
+    long balance = trial.drawBalance(50, 500);
     trial.call(BACK, "open", trial.buildRequest().with("amount", balance));
     trial.raceRequests(
         FRONT,
@@ -130,7 +130,7 @@ final class LimitScenarios {
   }
 
   private static void displayDuringTransfer(Trial trial) {
-    long balance = trial.random().nextInt(50, 500);
+    long balance = trial.drawBalance(50, 500);
     trial.call(BACK, "open", trial.buildRequest().with("amount", balance));
     trial.raceCalls(
         new Call(FRONT, "transfer", trial.buildRequest().with("amount", 30)),

@@ -92,15 +92,20 @@ final class LockScenarios {
   private static void debitTwice(Trial trial, Role role, String secondOperation) {
     trial.openGatewayAccount();
     long balance = openWallet(trial);
+    long firstAmount = trial.drawAmount(20, 40);
+    long secondAmount = trial.drawAmount(40, 60);
     List<Document> responses =
         trial.raceCalls(
             new Call(
                 role,
                 "debit",
-                trial.buildSlowRequest(3 * Wallets.SHORT_LEASE.toMillis()).with("amount", 30)),
-            new Call(role, secondOperation, trial.buildRequest().with("amount", 45)));
+                trial
+                    .buildSlowRequest(3 * Wallets.SHORT_LEASE.toMillis())
+                    .with("amount", firstAmount)),
+            new Call(role, secondOperation, trial.buildRequest().with("amount", secondAmount)));
     long debited =
-        (responses.get(0).isAccepted() ? 30L : 0) + (responses.get(1).isAccepted() ? 45 : 0);
+        (responses.get(0).isAccepted() ? firstAmount : 0)
+            + (responses.get(1).isAccepted() ? secondAmount : 0);
     trial.expectEqual("balance", trial.readLong("balance"), balance - debited);
   }
 
@@ -123,7 +128,7 @@ final class LockScenarios {
   }
 
   private static long openWallet(Trial trial) {
-    long balance = trial.random().nextInt(200, 9000);
+    long balance = trial.drawBalance(200, 9000);
     trial.call(BACK, "open", trial.buildRequest().with("amount", balance));
     return balance;
   }

@@ -56,10 +56,10 @@ final class LostUpdateScenarios {
   }
 
   private static void reserveTwice(Trial trial) {
-    long expected = trial.random().nextInt(20, 900);
+    long expected = trial.drawBalance(20, 900);
     trial.call(BACK, "stock", trial.buildRequest().with("quantity", expected));
     Document[] requests =
-        Stream.generate(() -> trial.buildRequest().with("quantity", trial.random().nextInt(1, 5)))
+        Stream.generate(() -> trial.buildRequest().with("quantity", trial.drawAmount(1, 5)))
             .limit(2)
             .toArray(Document[]::new);
     List<Document> responses = trial.raceRequests(FRONT, "reserve", requests);
@@ -72,12 +72,13 @@ final class LostUpdateScenarios {
   }
 
   private static void redeemWhileEarning(Trial trial) {
-    long points = trial.random().nextInt(100, 5000);
+    long points = trial.drawBalance(100, 5000);
+    long earned = trial.drawAmount(20, 50);
     trial.call(BACK, "earn", trial.buildRequest().with("amount", points));
     trial.raceCalls(
         new Call(FRONT, "redeem", trial.buildRequest().with("amount", 80)),
-        new Call(BACK, "earn", trial.buildRequest().with("amount", 35)));
-    trial.expectEqual("points", trial.readLong("points"), points - 80 + 35);
+        new Call(BACK, "earn", trial.buildRequest().with("amount", earned)));
+    trial.expectEqual("points", trial.readLong("points"), points - 80 + earned);
     trial.openGatewayAccount();
     trial.call(FRONT, "enroll", trial.buildRequest());
     trial.waitForTasks(1);

@@ -134,7 +134,7 @@ public final class MessageScenarios {
   }
 
   private static void submitOrder(Trial trial) {
-    long amount = trial.random().nextInt(500, 20_000);
+    long amount = trial.drawAmount(500, 20_000);
     trial.call(FRONT, "submit", trial.buildSlowRequest(SLOW_MILLIS).with("amount", amount));
     trial.waitForTasks(1);
     trial.expectEqual("invoiced amount", trial.readDocument("invoice").getLong("amount"), amount);
@@ -145,7 +145,7 @@ public final class MessageScenarios {
         trial
             .buildRequest()
             .with("event", "evt-" + trial.id())
-            .with("amount", trial.random().nextInt(10, 400));
+            .with("amount", trial.drawAmount(10, 400));
     trial.call(FRONT, "submit", event);
     if (!trial.isContended()) {
       trial.waitForTasks(1);

@@ -79,7 +79,7 @@ final class PaymentScenarios {
   }
 
   private static void createTwice(Trial trial) {
-    Document request = trial.buildRequest().with("amount", trial.random().nextInt(500, 20_000));
+    Document request = trial.buildRequest().with("amount", trial.drawAmount(500, 20_000));
     trial.raceRequests(FRONT, "create", request, request);
     trial.expectEqual(
         "order amount", trial.readDocument("order").getLong("amount"), request.getLong("amount"));
@@ -115,10 +115,7 @@ final class PaymentScenarios {
   /** Returns the order's amount. */
   private static long createOrder(Trial trial) {
     return trial
-        .call(
-            BACK,
-            "create",
-            trial.buildRequest().with("amount", trial.random().nextInt(500, 20_000)))
+        .call(BACK, "create", trial.buildRequest().with("amount", trial.drawAmount(500, 20_000)))
         .getLong("amount");
   }
 

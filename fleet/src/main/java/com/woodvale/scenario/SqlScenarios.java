@@ -117,7 +117,7 @@ public final class SqlScenarios {
 
   private static void reserveTwice(Trial trial) {
     long expected = createStock(trial);
-    long quantity = trial.random().nextInt(1, 5);
+    long quantity = trial.drawAmount(1, 5);
     List<Document> responses =
         trial.raceRequests(
             FRONT,
@@ -162,14 +162,14 @@ public final class SqlScenarios {
   }
 
   private static void submitOrder(Trial trial) {
-    long amount = trial.random().nextInt(500, 20_000);
+    long amount = trial.drawAmount(500, 20_000);
     trial.call(FRONT, "order", trial.buildSlowRequest(SLOW_MILLIS).with("amount", amount));
     trial.waitForTasks(1);
     trial.expectEqual("invoiced amount", trial.readDocument("invoice").getLong("amount"), amount);
   }
 
   private static long createStock(Trial trial) {
-    long quantity = trial.random().nextInt(20, 900);
+    long quantity = trial.drawBalance(20, 900);
     trial.call(BACK, "stock", trial.buildRequest().with("quantity", quantity));
     return quantity;
   }

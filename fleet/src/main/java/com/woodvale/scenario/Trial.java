@@ -84,6 +84,18 @@ public final class Trial {
     return random;
   }
 
+  /** Returns a number to add, subtract or pay. The flow's magnitude may override the range. */
+  long drawAmount(int origin, int bound) {
+    return shop().traits().magnitude().adjustAmount(random.nextInt(origin, bound));
+  }
+
+  /**
+   * Returns an initial value of at least {@code origin}. The magnitude may exceed {@code bound}.
+   */
+  long drawBalance(int origin, int bound) {
+    return shop().traits().magnitude().adjustBalance(random.nextInt(origin, bound));
+  }
+
   Context context() {
     return context;
   }

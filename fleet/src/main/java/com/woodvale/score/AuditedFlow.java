@@ -90,6 +90,7 @@ public record AuditedFlow(
   /** Returns whether the finding's contested key is one of this flow's request counters or logs. */
   boolean isBookkeeping(Finding finding) {
     return Stream.of("requests", "log", Shop.FINISHED_TASKS)
+        .map(traits.naming()::rename)
         .anyMatch(finding.listKeyWords()::contains);
   }
 }

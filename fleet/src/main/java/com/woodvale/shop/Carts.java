@@ -67,7 +67,7 @@ public final class Carts {
     List<String> cart = shop.redis().execute("GETDEL", shop.getKey("cart", request));
     return cart.isEmpty()
         ? Document.refuse("empty cart")
-        : createOrder(shop, request, shop.traits().encoding().decode(cart.get(0)));
+        : createOrder(shop, request, shop.traits().decodeValue(cart.get(0)));
   }
 
   private static Document readItems(Shop shop, Key cart) {

@@ -11,7 +11,7 @@ public final class Cashback {
   private Cashback() {}
 
   public static Document enrollWallet(Shop shop, Document request) {
-    shop.redis().execute("SADD", getDueKey(shop), request.getId());
+    shop.redis().execute("SADD", getDueKey(shop), shop.formatId(request.getId()));
     return Document.of("status", "enrolled");
   }
 
@@ -44,13 +44,13 @@ public final class Cashback {
 
   private static List<Document> listDueWallets(Shop shop) {
     return shop.redis().execute("SMEMBERS", getDueKey(shop)).stream()
-        .map(id -> Document.of("id", id))
+        .map(shop::parseEntity)
         .toList();
   }
 
   private static void recordPayout(Shop shop, Document wallet, long cashback) {
     shop.redis().set(shop.getKey("payout", wallet), cashback);
-    shop.redis().execute("SREM", getDueKey(shop), wallet.getId());
+    shop.redis().execute("SREM", getDueKey(shop), shop.formatId(wallet.getId()));
     shop.countFinishedTask(wallet);
   }
 

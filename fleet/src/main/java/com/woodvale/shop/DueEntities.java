@@ -12,7 +12,7 @@ public final class DueEntities {
   private DueEntities() {}
 
   public static Document markDue(Shop shop, Document request) {
-    shop.redis().execute("SADD", getDueKey(shop), request.getId());
+    shop.redis().execute("SADD", getDueKey(shop), shop.formatId(request.getId()));
     return Document.of("status", "scheduled");
   }
 
@@ -23,7 +23,7 @@ public final class DueEntities {
         shop -> {
           for (String id : shop.redis().execute("SMEMBERS", getDueKey(shop))) {
             if (shop.redis().executeForLong("SREM", getDueKey(shop), id) == 1) {
-              Document entity = Document.of("id", Long.parseLong(id));
+              Document entity = shop.parseEntity(id);
               task.handle(shop, entity);
               shop.countFinishedTask(entity);
             }

@@ -45,7 +45,7 @@ public final class Prices {
       shop.consultPeers(request);
       shop.redis().execute("SETEX", cache, CACHE_SECONDS, price);
     }
-    return shop.traits().encoding().decode(price);
+    return shop.traits().decodeValue(price);
   }
 
   public static Document readWithGuardedFill(Shop shop, Document request) {
@@ -53,7 +53,7 @@ public final class Prices {
     Key source = shop.getKey("price", request);
     Optional<String> cached = shop.redis().get(cache);
     if (cached.isPresent()) {
-      return shop.traits().encoding().decode(cached.get());
+      return shop.traits().decodeValue(cached.get());
     }
     String price = shop.redis().get(source).orElseThrow();
     shop.consultPeers(request);
@@ -64,7 +64,7 @@ public final class Prices {
                 shop.redis().get(source).orElseThrow().equals(price)
                     ? List.of(RedisCommand.of("SETEX", cache, CACHE_SECONDS, price))
                     : List.of());
-    return shop.traits().encoding().decode(price);
+    return shop.traits().decodeValue(price);
   }
 
   public static Document updateThenIndex(Shop shop, Document request) {

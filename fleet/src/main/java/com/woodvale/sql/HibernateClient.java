@@ -19,9 +19,9 @@ final class HibernateClient implements SqlClient {
   private final SessionFactory factory;
   private final UnaryOperator<String> tableQualifier;
 
-  HibernateClient(SessionFactory factory, String namespace) {
+  HibernateClient(SessionFactory factory, SqlNames names) {
     this.factory = factory;
-    tableQualifier = sql -> SqlClient.qualifyTables(sql, namespace);
+    tableQualifier = names::rewriteStatement;
   }
 
   static SessionFactory createFactory(DataSource pool) {

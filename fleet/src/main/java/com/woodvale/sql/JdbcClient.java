@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class JdbcClient implements SqlClient {
   private static final ThreadLocal<@Nullable Connection> TRANSACTION = new ThreadLocal<>();
   private final DataSource pool;
-  private final String namespace;
+  private final SqlNames names;
 
-  JdbcClient(DataSource pool, String namespace) {
+  JdbcClient(DataSource pool, SqlNames names) {
     this.pool = pool;
-    this.namespace = namespace;
+    this.names = names;
   }
 
   @Override
@@ -57,7 +57,7 @@ final class JdbcClient implements SqlClient {
     try (Connection borrowed = transaction == null ? pool.getConnection() : null;
         PreparedStatement statement =
             requireNonNull(transaction == null ? borrowed : transaction)
-                .prepareStatement(SqlClient.qualifyTables(sql, namespace))) {
+                .prepareStatement(names.rewriteStatement(sql))) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }

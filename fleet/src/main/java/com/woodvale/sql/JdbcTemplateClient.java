@@ -13,10 +13,10 @@ import org.springframework.transaction.support.TransactionTemplate;
 final class JdbcTemplateClient implements SqlClient {
   private final JdbcTemplate template;
   private final DataSourceTransactionManager transactionManager;
-  private final String namespace;
+  private final SqlNames names;
 
-  JdbcTemplateClient(DataSource pool, String namespace) {
-    this.namespace = namespace;
+  JdbcTemplateClient(DataSource pool, SqlNames names) {
+    this.names = names;
     template = new JdbcTemplate(pool);
     transactionManager = new DataSourceTransactionManager(pool);
   }
@@ -31,13 +31,11 @@ final class JdbcTemplateClient implements SqlClient {
   @Override
   public List<List<Long>> queryRows(String sql, Object... parameters) {
     return template.query(
-        SqlClient.qualifyTables(sql, namespace),
-        (rows, rowIndex) -> SqlClient.readRow(rows),
-        parameters);
+        names.rewriteStatement(sql), (rows, rowIndex) -> SqlClient.readRow(rows), parameters);
   }
 
   @Override
   public int executeUpdate(String sql, Object... parameters) {
-    return template.update(SqlClient.qualifyTables(sql, namespace), parameters);
+    return template.update(names.rewriteStatement(sql), parameters);
   }
 }

@@ -19,12 +19,12 @@ import org.apache.ibatis.transaction.jdbc.JdbcTransactionFactory;
 final class MybatisClient implements SqlClient {
   private final SqlSessionManager sessions;
   private final StatementMapper mapper;
-  private final String namespace;
+  private final SqlNames names;
 
-  MybatisClient(DataSource pool, String namespace) {
-    this.namespace = namespace;
+  MybatisClient(DataSource pool, SqlNames names) {
+    this.names = names;
     Configuration configuration =
-        new Configuration(new Environment(namespace, new JdbcTransactionFactory(), pool));
+        new Configuration(new Environment(names.namespace(), new JdbcTransactionFactory(), pool));
     configuration.addMapper(StatementMapper.class);
     sessions = SqlSessionManager.newInstance(new SqlSessionFactoryBuilder().build(configuration));
     mapper = sessions.getMapper(StatementMapper.class);
@@ -57,7 +57,7 @@ final class MybatisClient implements SqlClient {
   }
 
   private String numberParameters(String sql) {
-    String numbered = SqlClient.qualifyTables(sql, namespace);
+    String numbered = names.rewriteStatement(sql);
     for (int index = 0; numbered.contains("?"); index++) {
       numbered = numbered.replaceFirst("\\?", "#{parameters[" + index + "]}");
     }

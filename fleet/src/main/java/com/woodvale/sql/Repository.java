@@ -48,6 +48,20 @@ public class Repository {
     }
   }
 
+  /** Returns the rows of a query whose columns are all integers. */
+  public final List<List<Long>> queryRows(String sql, Object... parameters) {
+    return client.queryRows(sql, parameters);
+  }
+
+  /** Returns the first column of the first row, which must exist. */
+  public final long queryLong(String sql, Object... parameters) {
+    return queryRows(sql, parameters).get(0).get(0);
+  }
+
+  public final int executeUpdate(String sql, Object... parameters) {
+    return client.executeUpdate(sql, parameters);
+  }
+
   public final void createStock(long sku, long quantity) {
     client.executeUpdate(
         "INSERT INTO shop_stock (sku, quantity, version) VALUES (?, ?, 0)", sku, quantity);

@@ -7,10 +7,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Runs statements on one flow's tables, which they name with {@link #TABLE_PREFIX}. Thread-safe.
+ * Runs statements on one flow's tables, which they name as {@link SqlNames} expects. Thread-safe.
  */
 interface SqlClient {
-  String TABLE_PREFIX = "shop_";
 
   /** Runs {@code body} in one transaction, at a {@link Connection} isolation level. */
   <T> T runTransaction(int isolationLevel, Supplier<T> body);
@@ -19,10 +18,6 @@ interface SqlClient {
   List<List<Long>> queryRows(String sql, Object... parameters);
 
   int executeUpdate(String sql, Object... parameters);
-
-  static String qualifyTables(String sql, String namespace) {
-    return sql.replace(TABLE_PREFIX, namespace + "_");
-  }
 
   static List<Long> readRow(ResultSet rows) throws SQLException {
     List<Long> row = new ArrayList<>();

@@ -30,16 +30,16 @@ public final class SqlDatabase {
     return DATABASES.computeIfAbsent(address, unused -> new SqlDatabase(engine, address));
   }
 
-  public synchronized Repository createRepository(SqlLibrary library, String namespace) {
+  public synchronized Repository createRepository(SqlLibrary library, SqlNames names) {
     return switch (library) {
-      case JDBC -> new Repository(new JdbcClient(pool, namespace), engine);
-      case JDBC_TEMPLATE -> new Repository(new JdbcTemplateClient(pool, namespace), engine);
-      case MYBATIS -> new Repository(new MybatisClient(pool, namespace), engine);
+      case JDBC -> new Repository(new JdbcClient(pool, names), engine);
+      case JDBC_TEMPLATE -> new Repository(new JdbcTemplateClient(pool, names), engine);
+      case MYBATIS -> new Repository(new MybatisClient(pool, names), engine);
       case HIBERNATE -> {
         if (sessionFactory == null) {
           sessionFactory = HibernateClient.createFactory(pool);
         }
-        yield new EntityRepository(new HibernateClient(sessionFactory, namespace), engine);
+        yield new EntityRepository(new HibernateClient(sessionFactory, names), engine);
       }
     };
   }

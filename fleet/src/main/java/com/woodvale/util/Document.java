@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * An immutable flat JSON object: a request, response, message or stored value. Absent fields read
@@ -44,6 +45,22 @@ public final class Document {
 
   public Document with(String name, long value) {
     return new Document(fields.deepCopy().put(name, value));
+  }
+
+  public Document without(String name) {
+    return new Document(fields.deepCopy().remove(List.of(name)));
+  }
+
+  public Document renameFields(UnaryOperator<String> renaming) {
+    ObjectNode renamed = fields.objectNode();
+    fields
+        .properties()
+        .forEach(field -> renamed.set(renaming.apply(field.getKey()), field.getValue()));
+    return new Document(renamed);
+  }
+
+  public boolean hasNumber(String name) {
+    return fields.path(name).isNumber();
   }
 
   /** Returns the id of the entity (order, cart, product) that a request is about. */

@@ -52,7 +52,7 @@ public final class Http {
         .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
   }
 
-  /** Sends {@code request}, and throws unless the status is 200 or 409. */
+  /** Sends {@code request}, and throws on status 404 (no route) or 500 (the handler failed). */
   public static Response send(HttpRequest.Builder request) {
     try {
       return parseResponse(CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString()));
@@ -97,7 +97,7 @@ public final class Http {
   }
 
   private static Response parseResponse(URI uri, int status, String body) {
-    if (status != 200 && status != 409) {
+    if (status == 404 || status == 500) {
       throw new IllegalStateException(uri + " returned status " + status + ": " + body);
     }
     return new Response(status, Document.parse(body));
