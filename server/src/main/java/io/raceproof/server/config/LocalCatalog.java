@@ -3,6 +3,7 @@ package io.raceproof.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
-import io.raceproof.server.config.PrivateFiles;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.rpc.Polling;
 import io.raceproof.server.security.TokenKind;

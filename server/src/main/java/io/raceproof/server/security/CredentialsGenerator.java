@@ -3,7 +3,7 @@ package io.raceproof.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.protocol.io.JdkTools;
-import io.raceproof.server.config.PrivateFiles;
+import io.raceproof.protocol.io.PrivateFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.raceproof.server.config;
+package io.raceproof.protocol.io;
 
 import static java.util.Objects.requireNonNull;
 
