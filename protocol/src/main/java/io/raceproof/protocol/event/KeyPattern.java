@@ -20,6 +20,11 @@ public final class KeyPattern {
     return Hashing.hashText(inferPattern(key));
   }
 
+  /** Returns the pattern of {@code key} as a glob for the configuration. */
+  public static String inferGlob(String key) {
+    return inferPattern(key).replace(PLACEHOLDER, "*");
+  }
+
   public static String inferPattern(String key) {
     int columnEnd = key.indexOf('=') < 0 ? -1 : findColumnEnd(key, key.indexOf(':'));
     if (columnEnd > 0 && key.lastIndexOf('/', columnEnd) < 0) {

@@ -5,14 +5,10 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.replay.oracle.HarmOracle;
-import io.raceproof.replay.oracle.Judgment;
-import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
@@ -20,7 +16,6 @@ import io.raceproof.replay.schedule.ScheduleSearch;
 import io.raceproof.sandbox.testbed.SandboxLog;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,9 +35,7 @@ final class Exploration {
   private final HarmOracle oracle;
   private final Options options;
   private final ReferenceRuns references;
-  private final Reproduction reproduction;
-  private final Set<Schedule> harmlessSchedules = new HashSet<>();
-  private boolean screeningFailed;
+  private final SuspectJudge judge;
   private Verdict.@Nullable Inconclusive firstDoubt;
 
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
@@ -52,7 +45,7 @@ final class Exploration {
     plan = context.plan();
     runner = new Runner(context, options.reuse);
     references = new ReferenceRuns(context, runner, oracle, options);
-    reproduction = new Reproduction(context, runner, references, options);
+    judge = new SuspectJudge(context, runner, references, options, this::addDoubt);
   }
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
@@ -66,7 +59,7 @@ final class Exploration {
     if (options.recordedBuild
         && options.reuse == ProcessReuse.WARM
         && context.testbed().hasFreshProcesses()) {
-      reproduction.runProductionOrder();
+      judge.runCold();
     }
     return options.reuse == ProcessReuse.SCREENING ? screenSchedules() : searchSchedules();
   }
@@ -78,10 +71,10 @@ final class Exploration {
       for (int actor : plan.listActors()) {
         references.checkRepeatable(List.of(actor));
       }
-      if (verdict instanceof Verdict.Refuted && !screeningFailed) {
+      if (verdict instanceof Verdict.Refuted && !judge.hasScreeningFailed()) {
         return verdict;
       }
-      throw new StateLeakException(ProcessReuse.NONE, harmlessSchedules);
+      throw new StateLeakException(ProcessReuse.NONE, judge.getHarmlessSchedules());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       throw new StateLeakException(ProcessReuse.NONE);
@@ -126,7 +119,7 @@ final class Exploration {
               .filter(earlier -> !schedules.contains(earlier))
               .forEach(schedules::add);
         }
-        Optional<Proof> proof = proveHarm(schedule, suspect);
+        Optional<Proof> proof = judge.proveHarm(schedule, suspect);
         if (proof.isPresent()) {
           return new Verdict.Confirmed(proof.get());
         }
@@ -174,56 +167,6 @@ final class Exploration {
         operations.stream().flatMap(List::stream).map(RunStep::event).toList());
   }
 
-  private Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
-    if (options.reuse == ProcessReuse.SCREENING) {
-      runner
-          .executeProbe(schedule.withPerturbation(Perturbation.ALL))
-          .ifPresent(run -> references.addRepetition(suspect, run));
-      references.repeatRuns();
-      if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {
-        screeningFailed = true;
-      } else if (!suspect.wasGuarded()) {
-        harmlessSchedules.add(schedule);
-      }
-      return Optional.empty();
-    }
-    Optional<Judgment.Harmful> harm = findHarm(suspect);
-    if (harm.isEmpty()) {
-      return Optional.empty();
-    }
-    RunResult last = reproduction.reproduceHarm(schedule, suspect, harm.get().diagnosis());
-    return findHarm(last)
-        .map(
-            remaining ->
-                new ProofBuilder(context, references.createExperiment(last), remaining, last)
-                    .build());
-  }
-
-  /** Judges {@code suspect}, and records a doubt if it is undecided. */
-  private Optional<Judgment.Harmful> findHarm(RunResult suspect) throws IOException {
-    Judgment judgment = references.judgeRun(suspect);
-    if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
-      addDoubt(suspect.doubt());
-    } else if (judgment instanceof Judgment.Undecided undecided) {
-      runSurplusCalleesLive(suspect);
-      if (options.recordedBuild) {
-        addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
-      }
-    } else if (judgment instanceof Judgment.Harmful harmful
-        && !belongsToAnotherSignature(harmful)) {
-      return Optional.of(harmful);
-    }
-    return Optional.empty();
-  }
-
-  /**
-   * Confirming a check on one key by a harm to another would hide a second bug in the same handler.
-   */
-  private boolean belongsToAnotherSignature(Judgment.Harmful harmful) {
-    return harmful.diagnosis().resources().stream().noneMatch(plan::isContested)
-        && plan.isCheckThenAct();
-  }
-
   /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
   private void checkConflictReached() {
     // Another build may use other keys, but no access to such a store means that its hook is off.
@@ -267,22 +210,6 @@ final class Exploration {
             .map(RunStep::event)
             .toList();
     return RejectedRequests.findDoubt(plan.recording().streamEvents().toList(), injected);
-  }
-
-  /** A stubbed call that some serial run omits is judged by what its real callee does. */
-  private void runSurplusCalleesLive(RunResult suspect) {
-    for (RunStep step : suspect.operations()) {
-      boolean surplus =
-          step.execution() != RunStep.Execution.LIVE
-              && references.listSerialResults().stream()
-                  .anyMatch(
-                      serial ->
-                          serial.operations().stream()
-                              .noneMatch(other -> other.stepKey().equals(step.stepKey())));
-      if (surplus && plan.liveSet().addCallee(step.event())) {
-        throw new LiveSetGrewException(Events.describeRoute(step.event()));
-      }
-    }
   }
 
   private void runReference(List<Integer> order) throws IOException {

@@ -3,6 +3,7 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -10,7 +11,6 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.OperationQuery;
-import io.raceproof.replay.oracle.Remedies;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.stub.StubReplies;
@@ -132,7 +132,8 @@ final class CallMoves {
               "The schedule borrows a reply from "
                   + Events.describeRoute(call)
                   + ", which may grant a lock or a claim only once",
-              Remedies.declareQuery(request));
+              "dependencies: [{match: \"%s *%s\", kind: query}] (or kind: effect)"
+                  .formatted(request.method(), KeyPattern.inferGlob(request.getPath())));
     }
     log.addRelease(
         call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);

@@ -1,11 +1,10 @@
-package io.raceproof.replay.oracle;
+package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -15,8 +14,8 @@ public final class Commutativity {
   private Commutativity() {}
 
   /**
-   * Whether all conflicting commands of two actors on {@code key} add to it, or write the same
-   * value.
+   * Whether all conflicting commands of two actors on {@code key} add to it, or are byte for byte
+   * the same blind write.
    */
   public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
     for (Event first : firstActor) {
@@ -40,7 +39,7 @@ public final class Commutativity {
             other ->
                 writesBlindly(access)
                     && writesBlindly(other)
-                    && maskCommand(first).equals(maskCommand(second)));
+                    && first.operation().request().equals(second.operation().request()));
   }
 
   private static boolean commute(AccessType first, AccessType second) {
@@ -56,9 +55,5 @@ public final class Commutativity {
 
   private static Stream<Access> streamAccesses(Event event, Resource resource) {
     return event.accesses().stream().filter(access -> access.resource().overlaps(resource));
-  }
-
-  private static String maskCommand(Event command) {
-    return ValueMask.forEvent(command, Set.of()).maskText(Text.decodeRequest(command));
   }
 }
