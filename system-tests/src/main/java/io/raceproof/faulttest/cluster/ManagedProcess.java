@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A process that the test starts, signals and restarts. Its output goes to {@code ID.log}. Confined
- * to the thread that injects faults.
+ * to the thread that injects faults, except that any thread may pause and resume it.
  */
 public abstract class ManagedProcess {
   /** Kubernetes' default time between SIGTERM and SIGKILL. */
@@ -50,7 +50,7 @@ public abstract class ManagedProcess {
     }
   }
 
-  public void killProcess() {
+  public synchronized void killProcess() {
     if (process != null) {
       Commands.killProcess(process);
     }
@@ -84,7 +84,7 @@ public abstract class ManagedProcess {
             .sum();
   }
 
-  private void sendSignal(String name) throws IOException {
+  private synchronized void sendSignal(String name) throws IOException {
     if (isRunning()) {
       Commands.runProgram("sh", "-c", "kill -s \"$0\" \"$1\"", name, getPid());
     }

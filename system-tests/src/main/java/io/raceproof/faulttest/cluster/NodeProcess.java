@@ -41,6 +41,10 @@ public final class NodeProcess extends ManagedProcess {
     return host.address();
   }
 
+  VirtualNetwork.Host getHost() {
+    return host;
+  }
+
   public NodeDisk getDisk() {
     return disk;
   }

@@ -16,10 +16,12 @@ public final class VirtualNetwork {
   /** The address of the test's clients. */
   public static final String CLIENT_ADDRESS = "10.99.0.1";
 
+  private static final String UPLINK = "uplink";
+
   private final Set<List<String>> activeRules = new HashSet<>();
 
-  /** A network namespace, and the process that holds it. */
-  record Host(String address, long holderPid) {
+  /** A network namespace, the router's link to it, and the process that holds it. */
+  record Host(String address, String link, long holderPid) {
     List<Object> getCommandPrefix() {
       return List.of("nsenter", "--net", "--target", holderPid);
     }
@@ -47,7 +49,7 @@ public final class VirtualNetwork {
     }
     String link = "host" + index;
     String gateway = getSubnetPrefix(index) + "1";
-    Host host = new Host(getHostAddress(index), holder.pid());
+    Host host = new Host(getHostAddress(index), link, holder.pid());
     List<Object> inside = new ArrayList<>(host.getCommandPrefix());
     inside.add("ip");
     Commands.runProgram(
@@ -61,15 +63,15 @@ public final class VirtualNetwork {
         "veth",
         "peer",
         "name",
-        "uplink",
+        UPLINK,
         "netns",
         holder.pid());
     Commands.runProgram("ip", "address", "add", gateway + "/32", "dev", link);
     Commands.runProgram(
         "ip", "route", "add", getHostAddress(index), "dev", link, "src", CLIENT_ADDRESS);
     Commands.runProgram(inside, "link", "set", "lo", "up");
-    Commands.runProgram(inside, "link", "set", "dev", "uplink", "up");
-    Commands.runProgram(inside, "address", "add", getHostAddress(index) + "/24", "dev", "uplink");
+    Commands.runProgram(inside, "link", "set", "dev", UPLINK, "up");
+    Commands.runProgram(inside, "address", "add", getHostAddress(index) + "/24", "dev", UPLINK);
     Commands.runProgram(inside, "route", "add", "default", "via", gateway);
     return host;
   }
@@ -98,11 +100,51 @@ public final class VirtualNetwork {
     addRule(List.of("from", source, "dport", Integer.toString(Endpoints.API_PORT), "blackhole"));
   }
 
+  /** Drops {@code percent} of the packets from and to {@code node} at random. Thread-safe. */
+  public void setPacketLoss(NodeProcess node, int percent) throws IOException {
+    dropReceivedPackets(List.of(), node.getHost().link(), percent);
+    dropReceivedPackets(node.getHost().getCommandPrefix(), UPLINK, percent);
+  }
+
+  /** Limits each direction of the link of {@code node}, with a queue of 200 ms. */
+  public void limitBandwidth(NodeProcess node, int kilobitsPerSecond) throws IOException {
+    changeQueues(
+        node.getHost(),
+        "replace",
+        List.of("tbf", "rate", kilobitsPerSecond + "kbit", "burst", "16k", "latency", "200ms"));
+  }
+
+  public void restoreBandwidth(NodeProcess node) throws IOException {
+    changeQueues(node.getHost(), "del", List.of());
+  }
+
   public void healPartitions() throws IOException {
     for (int index = 1; index <= activeRules.size(); index++) {
       Commands.runProgram("ip", "rule", "del", "priority", index);
     }
     activeRules.clear();
+  }
+
+  private static void changeQueues(Host host, String verb, List<String> discipline)
+      throws IOException {
+    Commands.runProgram("tc", "qdisc", verb, "dev", host.link(), "root", discipline);
+    Commands.runProgram(
+        host.getCommandPrefix(), "tc", "qdisc", verb, "dev", UPLINK, "root", discipline);
+  }
+
+  /** Drops at the receiver, because TCP notices a drop in its own stack and resends at once. */
+  private static void dropReceivedPackets(List<Object> commandPrefix, String link, int percent)
+      throws IOException {
+    Commands.runProgram(
+        commandPrefix,
+        "nft",
+        """
+        add table ip %1$s
+        flush table ip %1$s
+        add chain ip %1$s loss { type filter hook prerouting priority 0; }
+        add rule ip %1$s loss iifname %1$s numgen random mod 100 < %2$d drop
+        """
+            .formatted(link, percent));
   }
 
   private void addRule(List<String> rule) throws IOException {

@@ -84,7 +84,7 @@ public final class ServiceInstance extends ManagedProcess {
   }
 
   @Override
-  public void killProcess() {
+  public synchronized void killProcess() {
     markSignalled();
     super.killProcess();
     recorder.updateLifetime(getId(), History.Lifetime::markEnded);

@@ -12,6 +12,7 @@ import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,8 @@ final class FaultInjector {
 
   /** The steps that end the active faults once all nodes are ready. */
   private final List<FinalStep> finalSteps = new ArrayList<>();
+
+  private final List<Closeable> undoSteps = new ArrayList<>();
 
   private interface FinalStep {
     /** Returns whether the step succeeded. */
@@ -119,6 +122,42 @@ final class FaultInjector {
       case PARTITION, ONE_WAY_PARTITION, ONE_WAY_CONNECTIONS, LINK_PARTITION -> {
         return target + partitionNetwork(kind, node);
       }
+      case SLOW_LINK -> {
+        int kilobitsPerSecond = 10_000 >> random.nextInt(5);
+        cluster.getNetwork().limitBandwidth(node, kilobitsPerSecond);
+        undoSteps.add(() -> cluster.getNetwork().restoreBandwidth(node));
+        return target + " at " + kilobitsPerSecond + " kbit/s";
+      }
+      case LOSSY_LINK -> {
+        int percent = random.nextInt(5, 41);
+        cluster.getNetwork().setPacketLoss(node, percent);
+        undoSteps.add(() -> cluster.getNetwork().setPacketLoss(node, 0));
+        return target + " losing " + percent + "%";
+      }
+      case FLAPPING_LINK -> {
+        int intervalMillis = random.nextInt(500, 5000);
+        BackgroundLoop flapping =
+            new BackgroundLoop(
+                intervalMillis,
+                iteration ->
+                    cluster.getNetwork().setPacketLoss(node, iteration % 2 == 0 ? 100 : 0));
+        undoSteps.add(flapping::close);
+        undoSteps.add(() -> cluster.getNetwork().setPacketLoss(node, 0));
+        return target + " every " + intervalMillis + " ms";
+      }
+      case STARVED_CPU -> {
+        int pauseMillis = random.nextInt(200, 1000);
+        BackgroundLoop throttling =
+            new BackgroundLoop(
+                50,
+                iteration -> {
+                  node.pauseProcess();
+                  Polling.sleepMillis(pauseMillis);
+                  node.resumeProcess();
+                });
+        undoSteps.add(throttling::close);
+        return target + " running 50 ms after each pause of " + pauseMillis + " ms";
+      }
       case CONTROLLER_PARTITION -> {
         cluster.partitionControllers();
         return "all controllers";
@@ -169,6 +208,10 @@ final class FaultInjector {
   }
 
   private void undoFaults() throws IOException {
+    for (Closeable step : undoSteps) {
+      step.close();
+    }
+    undoSteps.clear();
     cluster.getNetwork().healPartitions();
     clients.faults().setScrambling(false);
     clients.faults().reconnectInstances();

@@ -25,7 +25,11 @@ public enum FaultKind {
   CONTROLLER_PARTITION,
   ADD_COLLECTOR,
   DRAIN_COLLECTOR,
-  ROLLING_RESTART;
+  ROLLING_RESTART,
+  SLOW_LINK,
+  LOSSY_LINK,
+  FLAPPING_LINK,
+  STARVED_CPU;
 
   /**
    * Whether the fault destroys stored data or is an operator's change. The promises cover only one
