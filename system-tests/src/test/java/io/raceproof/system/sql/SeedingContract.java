@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.GeneratedKeys;
 import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.server.SqlDriver;
 import java.io.IOException;
@@ -171,6 +173,39 @@ abstract class SeedingContract extends RecordingContract {
             "INCREMENT stock:id=7 quantity",
             "APPEND " + keys.get(1),
             "APPEND orders:customer_id=5");
+  }
+
+  @Test
+  void deletedEntriesAreRecreated() throws IOException {
+    deriveSeed(recordRequest(production, "SELECT * FROM customers", "SELECT * FROM orders"));
+    recordRequest(sandbox, "INSERT INTO notes VALUES (5, 'a, b'), (5, NULL)");
+    StoreState state = sandboxStores.snapshotState();
+    assertThat(state.entries())
+        .map(entry -> StoreDrivers.getPattern(entry.key()))
+        .containsExactly("customers", "notes", "orders", "orders", "orders");
+
+    for (StoreState.Entry entry : state.entries()) {
+      sandboxStores.deleteEntry(entry.key());
+    }
+    assertThat(sandboxStores.snapshotState().entries()).isEmpty();
+    for (StoreState.Entry entry : state.entries()) {
+      sandboxStores.replaceEntry(entry);
+    }
+    assertThat(sandboxStores.snapshotState()).isEqualTo(state);
+  }
+
+  @Test
+  void shiftedSequenceSkipsKeys() throws IOException {
+    deriveSeed(recordRequest(production, "SELECT id FROM stock WHERE sku = 'C'"));
+    recordRequest(sandbox, "INSERT INTO stock (sku, quantity, reserved) VALUES ('C', 1, 0)");
+    sandboxStores.shiftSequences();
+    recordRequest(sandbox, "INSERT INTO stock (sku, quantity, reserved) VALUES ('D', 1, 0)");
+
+    assertThat(
+            describeResults(
+                recordRequest(
+                    sandbox, "SELECT sku FROM stock WHERE id > (SELECT min(id) + 1 FROM stock)")))
+        .containsExactly("(sku='D')");
   }
 
   Seed deriveSeed(List<Event> recorded) throws IOException {

@@ -17,7 +17,6 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
-import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
@@ -38,9 +37,11 @@ final class CommandCall implements RedisCall, ContentSource {
   private final RedisEndpoint endpoint;
   private final RedisRequest request;
   private final Command step;
+  private final long siteId;
   private final @Nullable RedisCommand probe;
   private final @Nullable Bytes listedPattern;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
+  private volatile long probedTtlMillis;
   private @Nullable RedisValue reply;
   private Completion completion = Completion.PENDING;
   private long replyBytes;
@@ -59,10 +60,9 @@ final class CommandCall implements RedisCall, ContentSource {
         knownSite != null
             ? knownSite
             : Tracer.captureSite(task, command == null ? "EXEC" : command.name());
+    siteId = site.id();
     probe =
-        mayProbe && command != null && PreImageSampler.trySample(endpoint, site, command)
-            ? PreImageProbe.createProbe(command)
-            : null;
+        mayProbe && command != null ? PreImageSampler.sampleProbe(endpoint, site, command) : null;
     step =
         Command.beginAt(
             task,
@@ -109,6 +109,9 @@ final class CommandCall implements RedisCall, ContentSource {
   public void completeProbe(RedisValue probeReply) {
     if (probeReply instanceof RedisValue.ErrorReply error) {
       PreImageSampler.reportRefusal(endpoint, error);
+    } else if (probeReply instanceof RedisValue.Int) {
+      probedTtlMillis = probeReply.asLong();
+      PreImageSampler.recordTtl(siteId, probedTtlMillis);
     } else {
       preImage = copyValue(probeReply);
     }
@@ -138,7 +141,11 @@ final class CommandCall implements RedisCall, ContentSource {
     List<KeyEffect> effects = findEffects(redactedRequest, redactedReply);
     Bytes hints =
         endpoint.encodeHints(
-            ScriptCache.findScripts(request, redaction), redaction.redactValue(preImage));
+            ScriptCache.findScripts(request, redaction),
+            redaction.redactValue(preImage),
+            probedTtlMillis == 0
+                ? PreImageSampler.estimateTtlMillis(siteId)
+                : Math.max(0, probedTtlMillis));
     Bytes response = redactedReply == null ? Bytes.EMPTY : Resp.encodeValue(redactedReply);
     return new EventContent(
         new Operation(

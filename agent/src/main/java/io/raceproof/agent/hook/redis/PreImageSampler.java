@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits pre-image probes for each site. Budgets refill at each wall-clock second, so that busy
@@ -17,12 +18,14 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 final class PreImageSampler {
   private static final int OPAQUE_READS_PER_SECOND = 50;
-  private static final int BLIND_WRITES_PER_SECOND = 10;
+  private static final int OTHER_COMMANDS_PER_SECOND = 10;
   private static final long REFUSAL_BACKOFF_SECONDS = 600;
   private static final boolean ENABLED =
       !AgentRuntime.getBackend().isReplay() && AgentSettings.arePreImagesEnabled();
   private static final Map<InetSocketAddress, Long> RETRY_SECONDS = new ConcurrentHashMap<>();
 
+  private static final int MAX_SITE_COUNT = 4096;
+  private static final Map<Long, Long> LONGEST_TTLS = new ConcurrentHashMap<>();
   private static volatile Budget budget = new Budget(0, new ConcurrentHashMap<>());
 
   /** A direct-mapped cache of the hashes of each site, command and second with no budget left. */
@@ -30,17 +33,16 @@ final class PreImageSampler {
 
   private PreImageSampler() {}
 
-  static boolean trySample(RedisEndpoint endpoint, Site site, RedisCommand command) {
+  /** Returns the probe that precedes {@code command}, or null if its site has no budget left. */
+  static @Nullable RedisCommand sampleProbe(
+      RedisEndpoint endpoint, Site site, RedisCommand command) {
     long second = System.currentTimeMillis() / 1000;
     long siteHash = site.id() + command.name().hashCode();
     int cacheIndex = (int) siteHash & (EXHAUSTED_BUDGETS.length() - 1);
-    if (EXHAUSTED_BUDGETS.get(cacheIndex) == siteHash + second) {
-      return false;
+    if (EXHAUSTED_BUDGETS.get(cacheIndex) == siteHash + second || !ENABLED) {
+      return null;
     }
     boolean opaque = PreImageProbe.isOpaqueRead(command);
-    if (!ENABLED || !(opaque || PreImageProbe.isBlindWrite(command))) {
-      return false;
-    }
 
     Budget current = budget;
     if (current.second != second) {
@@ -49,15 +51,35 @@ final class PreImageSampler {
     }
     boolean sampled =
         RETRY_SECONDS.getOrDefault(endpoint.address(), 0L) <= second
-            && current.countsBySite.merge(site.id(), 1, Integer::sum)
-                <= (opaque ? OPAQUE_READS_PER_SECOND : BLIND_WRITES_PER_SECOND);
+            && current.countsBySite.merge(siteHash, 1, Integer::sum)
+                <= (opaque ? OPAQUE_READS_PER_SECOND : OTHER_COMMANDS_PER_SECOND);
     if (!sampled) {
       EXHAUSTED_BUDGETS.set(cacheIndex, siteHash + second);
+      return null;
     }
-    return sampled;
+    return opaque || PreImageProbe.isBlindWrite(command)
+        ? PreImageProbe.createProbe(command)
+        : PreImageProbe.createTtlProbe(command);
+  }
+
+  /** Records a reply to {@code PTTL}: -2 for an absent key, and -1 for a persistent one. */
+  static void recordTtl(long siteId, long ttlMillis) {
+    if (ttlMillis == -1) {
+      LONGEST_TTLS.remove(siteId);
+    } else if (ttlMillis > 0 && LONGEST_TTLS.size() < MAX_SITE_COUNT) {
+      LONGEST_TTLS.merge(siteId, ttlMillis, Math::max);
+    }
+  }
+
+  /** Returns the longest time to live at a site since its last persistent key, or else 0. */
+  static long estimateTtlMillis(long siteId) {
+    return LONGEST_TTLS.getOrDefault(siteId, 0L);
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
+    if (error.message().startsWith("MOVED ") || error.message().startsWith("ASK ")) {
+      return;
+    }
     RETRY_SECONDS.put(endpoint.address(), budget.second + REFUSAL_BACKOFF_SECONDS);
     AgentRuntime.getBackend()
         .countUnwatched("redis", "pre-image probe refused: " + error.message().split(" ", 2)[0]);

@@ -28,7 +28,8 @@ record RedisEndpoint(
             name.equals(host) ? "" : name,
             List.of(),
             RedisValue.Nil.INSTANCE,
-            loopback ? LocalNetwork.ID : 0);
+            loopback ? LocalNetwork.ID : 0,
+            0);
     String store = new RedisIdentity(host, address.getPort(), database).toString();
     return new RedisEndpoint(address, store, hints, hints.toBytes());
   }
@@ -38,9 +39,10 @@ record RedisEndpoint(
     return new Operation(Protocol.REDIS, store, request, Bytes.EMPTY, completion, encodedHints);
   }
 
-  Bytes encodeHints(List<Bytes> scripts, RedisValue preImage) {
-    return scripts.isEmpty() && preImage.isNil()
+  Bytes encodeHints(List<Bytes> scripts, RedisValue preImage, long ttlMillis) {
+    return ttlMillis == 0 && scripts.isEmpty() && preImage.isNil()
         ? encodedHints
-        : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId()).toBytes();
+        : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis)
+            .toBytes();
   }
 }

@@ -61,8 +61,9 @@ final class PendingCall {
     if (slot != null && probe != null) {
       Object[] probeParameters = probe.arguments().stream().map(Bytes::unwrap).toArray();
       SLOTS.put(probeParameters, new ReplySlot(slot.pending, PROBE_INDEX));
-      var unused =
-          connection.async(ByteArrayCodec.INSTANCE, RedisCommands.EVAL_LIST, probeParameters);
+      org.redisson.client.protocol.RedisCommand<?> type =
+          probe.name().equals("PTTL") ? RedisCommands.PTTL : RedisCommands.EVAL_LIST;
+      var unused = connection.async(ByteArrayCodec.INSTANCE, type, probeParameters);
     }
   }
 

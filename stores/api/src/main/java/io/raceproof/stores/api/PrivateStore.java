@@ -41,8 +41,17 @@ public interface PrivateStore extends Closeable {
 
   List<StoreState.Entry> snapshotEntries() throws IOException;
 
-  /** Replaces the string or hash of {@code entry}, if this server holds it. */
+  /**
+   * Gives the key of {@code entry} that value and time to live, and creates it if it is absent.
+   * Does nothing for a key of another server.
+   */
   default void replaceEntry(StoreState.Entry entry) throws IOException {}
+
+  /** Deletes {@code key}, which is named as in a snapshot, if this server holds it. */
+  default void deleteEntry(Resource key) throws IOException {}
+
+  /** Advances each sequence, by differing distances. A reset never rewinds a native sequence. */
+  default void shiftSequences() throws IOException {}
 
   /** Expires {@code key}; returns false unless this server holds it with a time to live. */
   default boolean fireExpiry(Resource key) throws IOException {

@@ -1,9 +1,11 @@
 package io.raceproof.stores.api;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,16 @@ public interface StoreDriver {
 
   /** Starts an empty private server that stands in for {@code address}. */
   PrivateStore startStore(StoreAddress address, StoreEnvironment environment) throws IOException;
+
+  /** Whether {@code key} belongs to a store of this kind that defines its own key patterns. */
+  default boolean ownsKey(Resource key) {
+    return false;
+  }
+
+  /** Returns a text that is equal for the keys of all entities of one kind. */
+  default String getPattern(Resource key) {
+    return KeyPattern.inferPattern(key.key());
+  }
 
   /** Renders a command or delivery for a report, such as {@code GET stock:7}. */
   String describeOperation(Event event);

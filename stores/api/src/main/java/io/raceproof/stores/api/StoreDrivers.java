@@ -1,7 +1,9 @@
 package io.raceproof.stores.api;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -20,5 +22,14 @@ public final class StoreDrivers {
   /** Returns the driver for {@code protocol}, or empty if that is not a store's protocol. */
   public static Optional<StoreDriver> findDriver(Protocol protocol) {
     return DRIVERS.stream().filter(driver -> driver.getProtocol() == protocol).findFirst();
+  }
+
+  /** As {@link StoreDriver#getPattern}, by the driver of the store that holds {@code key}. */
+  public static String getPattern(Resource key) {
+    return DRIVERS.stream()
+        .filter(driver -> driver.ownsKey(key))
+        .findFirst()
+        .map(driver -> driver.getPattern(key))
+        .orElseGet(() -> KeyPattern.inferPattern(key.key()));
   }
 }

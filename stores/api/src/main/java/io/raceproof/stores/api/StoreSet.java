@@ -135,6 +135,20 @@ public final class StoreSet implements Closeable {
     }
   }
 
+  /** As {@link PrivateStore#deleteEntry}, on whichever server holds the key. */
+  public synchronized void deleteEntry(Resource key) throws IOException {
+    for (PrivateStore store : stores.values()) {
+      store.deleteEntry(key);
+    }
+  }
+
+  /** As {@link PrivateStore#shiftSequences}, on every server. Call it after a reset. */
+  public synchronized void shiftSequences() throws IOException {
+    for (PrivateStore store : stores.values()) {
+      store.shiftSequences();
+    }
+  }
+
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
     for (PrivateStore store : stores.values()) {

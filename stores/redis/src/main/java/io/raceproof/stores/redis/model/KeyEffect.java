@@ -61,6 +61,9 @@ public sealed interface KeyEffect {
   /** A read of the remaining time to live, which is negative if there is none. */
   record TtlRead(Bytes key, long millis) implements KeyEffect {}
 
+  /** A time to live that the agent probed; see {@link RedisSeedHints#ttlMillis()}. */
+  record TtlEstimate(Bytes key, long millis) implements KeyEffect {}
+
   /**
    * A new time to live.
    *

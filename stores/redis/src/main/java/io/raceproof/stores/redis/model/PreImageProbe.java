@@ -103,6 +103,12 @@ public final class PreImageProbe {
     return RedisCommand.of("EVAL", SCRIPT, keys.size(), keys, fields);
   }
 
+  /** Returns a query for the time to live of the first key of {@code command}, if it has one. */
+  public static @Nullable RedisCommand createTtlProbe(RedisCommand command) {
+    List<Bytes> keys = CommandTable.findKeys(command);
+    return keys.isEmpty() ? null : RedisCommand.of("PTTL", keys.get(0));
+  }
+
   /** Returns the reads that a probe's reply amounts to. */
   public static List<KeyEffect> parseReply(RedisValue reply) {
     List<KeyEffect> effects = new ArrayList<>();

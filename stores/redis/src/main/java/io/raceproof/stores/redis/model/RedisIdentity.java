@@ -11,6 +11,10 @@ import java.util.regex.Pattern;
 public record RedisIdentity(String host, int port, int database) {
   private static final Pattern FORMAT = Pattern.compile("redis://(.+):(\\d{1,5})/(\\d{1,9})");
 
+  public static boolean isIdentity(String text) {
+    return FORMAT.matcher(text).matches();
+  }
+
   public static RedisIdentity valueOf(String text) {
     var matcher = FORMAT.matcher(text);
     if (!matcher.matches()) {

@@ -13,12 +13,14 @@ import java.util.List;
  * @param scripts the bodies of the scripts that the request names by digest
  * @param preImage the reply to {@link PreImageProbe}, or nil
  * @param networkId tells apart the machines on which a loopback address was used; otherwise 0
+ * @param ttlMillis the time to live of the command's first key before the command or, if the agent
+ *     did not probe that key, the longest that it has probed at this site; 0 if none
  */
 public record RedisSeedHints(
-    String hostName, List<Bytes> scripts, RedisValue preImage, int networkId) {
+    String hostName, List<Bytes> scripts, RedisValue preImage, int networkId, long ttlMillis) {
   public static RedisSeedHints fromBytes(Bytes bytes) {
     if (bytes.isEmpty()) {
-      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0);
+      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0);
     }
     List<RedisValue> parts = Resp.decodeValue(bytes).asList();
     if (parts.size() < 4) {
@@ -28,11 +30,16 @@ public record RedisSeedHints(
         parts.get(0).asBytes().toUtf8(),
         parts.get(1).flattenLeaves(),
         parts.get(2),
-        (int) parts.get(3).asLong());
+        (int) parts.get(3).asLong(),
+        parts.size() > 4 ? parts.get(4).asLong() : 0);
   }
 
   public Bytes toBytes() {
-    if (hostName.isEmpty() && scripts.isEmpty() && preImage.isNil() && networkId == 0) {
+    if (hostName.isEmpty()
+        && scripts.isEmpty()
+        && preImage.isNil()
+        && networkId == 0
+        && ttlMillis == 0) {
       return Bytes.EMPTY;
     }
     return Resp.encodeValue(
@@ -41,6 +48,7 @@ public record RedisSeedHints(
                 new RedisValue.Text(Bytes.ofUtf8(hostName)),
                 RedisValue.ofTexts(scripts),
                 preImage,
-                new RedisValue.Int(networkId))));
+                new RedisValue.Int(networkId),
+                new RedisValue.Int(ttlMillis))));
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.stores.redis.server;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.json.Json;
@@ -10,6 +11,7 @@ import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,6 +106,60 @@ record KeyContent(KeyType type, List<Element> elements) {
           new StoredValue(
               Shape.SEQUENCE, recorded.stream().map(KeyContent::convertEntryToJson).toList());
     };
+  }
+
+  /**
+   * Reverses {@link #toStoredValue}. The result keeps this content's padding, and a stream's type.
+   */
+  KeyContent withValue(StoredValue value) {
+    KeyType newType =
+        switch (value.shape()) {
+          case SCALAR -> KeyType.STRING;
+          case FIELDS -> KeyType.HASH;
+          case MEMBERS ->
+              value.elements().stream().allMatch(member -> member.value().isEmpty())
+                  ? KeyType.SET
+                  : KeyType.ZSET;
+          case SEQUENCE -> type == KeyType.STREAM ? KeyType.STREAM : KeyType.LIST;
+        };
+    List<Element> result = new ArrayList<>(value.elements());
+    if (newType == KeyType.STREAM) {
+      result.replaceAll(this::convertJsonToEntry);
+    }
+    for (int index = 0; newType == type && index < elements.size(); index++) {
+      if (isPadding(elements.get(index))) {
+        result.add(Math.min(index, result.size()), elements.get(index));
+      }
+    }
+    for (int index = 0; newType == KeyType.STREAM && index < result.size(); index++) {
+      result.set(index, new Element(createEntryId(index), result.get(index).value()));
+    }
+    return new KeyContent(newType, result);
+  }
+
+  /** Returns the id of this stream's entry at {@code index}, counting on past the last entry. */
+  private Bytes createEntryId(int index) {
+    int existingIndex = Math.min(index, elements.size() - 1);
+    String[] parts = elements.get(existingIndex).name().toUtf8().split("-", 2);
+    return Bytes.ofUtf8(parts[0] + "-" + (Long.parseLong(parts[1]) + index - existingIndex));
+  }
+
+  private Element convertJsonToEntry(Element json) {
+    // An existing entry has the bytes that its JSON escapes.
+    for (Element entry : elements) {
+      if (convertEntryToJson(entry).equals(json)) {
+        return entry;
+      }
+    }
+    List<Bytes> leaves = new ArrayList<>();
+    Json.decodeValue(json.value().unwrap(), JsonNode.class)
+        .properties()
+        .forEach(
+            field -> {
+              leaves.add(Bytes.ofUtf8(field.getKey()));
+              leaves.add(Bytes.ofUtf8(field.getValue().asText()));
+            });
+    return new Element(Bytes.EMPTY, Resp.encodeValue(RedisValue.ofTexts(leaves)));
   }
 
   private boolean isPadding(Element element) {

@@ -1,6 +1,7 @@
 package io.raceproof.stores.redis.server;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class KeyHistory {
       observeValue(access.before());
       if (access.type().isWrite()) {
         writtenValues.add(access.after());
+        ttlWritten |= access.type() != AccessType.INCREMENT;
       }
     } else if (effect instanceof KeyEffect.Opaque opaque) {
       closed = opaque.type().isWrite();
@@ -57,8 +59,10 @@ final class KeyHistory {
       closed = true;
     } else if (effect instanceof KeyEffect.TtlWrite) {
       ttlWritten = true;
-    } else if (effect instanceof KeyEffect.TtlRead ttl && !ttlWritten && writtenValues.isEmpty()) {
+    } else if (effect instanceof KeyEffect.TtlRead ttl && !ttlWritten) {
       image.learnTtl(ttl.millis());
+    } else if (effect instanceof KeyEffect.TtlEstimate ttl && !ttlWritten) {
+      image.learnTtlEstimate(ttl.millis());
     } else if (writtenValues.isEmpty()) {
       applyCollectionEffect(effect);
     }

@@ -29,6 +29,7 @@ final class KeyImage {
   private long size = -1;
   private long minimumSize;
   private OptionalLong ttlMillis = OptionalLong.empty();
+  private long estimatedTtlMillis;
 
   void learnType(KeyType observed) {
     if (type == KeyType.ANY) {
@@ -107,6 +108,18 @@ final class KeyImage {
 
   OptionalLong getTtlMillis() {
     return ttlMillis;
+  }
+
+  /** Learns a time to live that the key had near the cut. The longest one stands. */
+  void learnTtlEstimate(long millis) {
+    estimatedTtlMillis = Math.max(estimatedTtlMillis, millis);
+  }
+
+  /** Returns the time to live that a command read, or else the estimate. */
+  OptionalLong estimateTtlMillis() {
+    return ttlMillis.isPresent() || estimatedTtlMillis == 0
+        ? ttlMillis
+        : OptionalLong.of(estimatedTtlMillis);
   }
 
   /** Returns the fields that exist with unknown values. */

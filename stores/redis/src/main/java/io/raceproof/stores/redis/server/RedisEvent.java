@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisClassifier;
@@ -56,6 +57,11 @@ record RedisEvent(
 
   List<KeyEffect> findEffectsWithPreImage() {
     List<KeyEffect> effects = new ArrayList<>(PreImageProbe.parseReply(hints.preImage()));
+    if (hints.ttlMillis() > 0) {
+      CommandTable.findKeys(request.commands().get(0)).stream()
+          .limit(1)
+          .forEach(key -> effects.add(new KeyEffect.TtlEstimate(key, hints.ttlMillis())));
+    }
     effects.addAll(findEffects());
     return effects;
   }

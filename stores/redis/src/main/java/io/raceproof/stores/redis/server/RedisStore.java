@@ -31,12 +31,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One private Redis server and the proxy in front of it. */
 final class RedisStore implements PrivateStore {
+  private static final int MAX_REMEMBERED_KEY_COUNT = 10_000;
+
   private final StoreAddress address;
   private final RedisServer server;
   private final ScriptRegistry scripts;
   private final RedisQueues queues;
   private final CommandRewriter rewriter;
   private final RedisProxy proxy;
+
+  /** What snapshots cannot express: the bytes of a binary name, and a stream's type and ids. */
+  private final Map<Resource, SnapshotKey> snapshotKeys = new HashMap<>();
+
   private List<RedisEvent> replayedCommands = List.of();
   private RedissonLocks locks = new RedissonLocks(List.of());
 
@@ -56,6 +62,9 @@ final class RedisStore implements PrivateStore {
 
   @Override
   public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
+    if (snapshotKeys.size() > MAX_REMEMBERED_KEY_COUNT) {
+      snapshotKeys.clear();
+    }
     List<RedisEvent> selected = new ArrayList<>();
     List<RedisEvent> others = new ArrayList<>();
     for (RedisEvent command : RedisEvent.decodeCommands(events)) {
@@ -88,7 +97,7 @@ final class RedisStore implements PrivateStore {
     for (Map.Entry<DatabaseKey, KeyImage> entry : images.entrySet()) {
       KeyContent content = entry.getValue().applyTo(KeyContent.ABSENT);
       content.writeTo(server, entry.getKey());
-      applyTtl(entry.getKey(), entry.getValue());
+      applyTtl(entry.getKey(), entry.getValue().estimateTtlMillis());
       contents.put(entry.getKey(), content);
     }
     queues.beginRun(contents);
@@ -108,7 +117,7 @@ final class RedisStore implements PrivateStore {
         replaceContent(entry.getKey(), restored);
       }
       if (!isWatched(entry.getKey(), command)) {
-        applyTtl(entry.getKey(), entry.getValue());
+        applyTtl(entry.getKey(), entry.getValue().getTtlMillis());
       }
     }
     if (command.reply() == RedisValue.Nil.INSTANCE) {
@@ -161,8 +170,7 @@ final class RedisStore implements PrivateStore {
     }
   }
 
-  private void applyTtl(DatabaseKey key, KeyImage image) throws IOException {
-    OptionalLong ttl = image.getTtlMillis();
+  private void applyTtl(DatabaseKey key, OptionalLong ttl) throws IOException {
     if (ttl.isPresent() && ttl.getAsLong() < 0) {
       server.executeOnKey("PERSIST", key);
     } else if (ttl.isPresent()) {
@@ -177,7 +185,11 @@ final class RedisStore implements PrivateStore {
   public List<StoreState.Entry> snapshotEntries() throws IOException {
     List<StoreState.Entry> entries = new ArrayList<>();
     for (DatabaseKey key : server.listKeys()) {
-      StoredValue value = KeyContent.readFrom(server, key).toStoredValue();
+      KeyContent content = KeyContent.readFrom(server, key);
+      snapshotKeys.put(
+          getResource(key),
+          new SnapshotKey(key, content.type() == KeyType.STREAM ? content : KeyContent.ABSENT));
+      StoredValue value = content.toStoredValue();
       if (!value.elements().isEmpty() && !RedissonCommands.isAuxiliaryKey(key.name().toUtf8())) {
         entries.add(
             new StoreState.Entry(
@@ -189,12 +201,36 @@ final class RedisStore implements PrivateStore {
 
   @Override
   public void replaceEntry(StoreState.Entry entry) throws IOException {
-    for (DatabaseKey key : server.listKeys()) {
-      if (getResource(key).equals(entry.key())) {
-        replaceContent(
-            key, new KeyContent(KeyContent.readFrom(server, key).type(), entry.value().elements()));
-      }
+    DatabaseKey key = findKey(entry.key());
+    if (key != null) {
+      KeyContent current = KeyContent.readFrom(server, key);
+      SnapshotKey seen = snapshotKeys.get(entry.key());
+      KeyContent template = current.elements().isEmpty() && seen != null ? seen.stream : current;
+      replaceContent(key, template.withValue(locks.unmaskHolder(key, entry.value())));
+      applyTtl(key, OptionalLong.of(entry.expiring() ? entry.ttlMillis() : -1));
     }
+  }
+
+  @Override
+  public void deleteEntry(Resource resource) throws IOException {
+    DatabaseKey key = findKey(resource);
+    if (key != null) {
+      server.executeOnKey("DEL", key);
+    }
+  }
+
+  /** Returns null if {@code resource} belongs to another server. */
+  private @Nullable DatabaseKey findKey(Resource resource) {
+    SnapshotKey seen = snapshotKeys.get(resource.withoutField());
+    if (seen != null) {
+      return seen.key;
+    } else if (!RedisIdentity.isIdentity(resource.store())) {
+      return null;
+    }
+    DatabaseKey key =
+        new DatabaseKey(
+            RedisIdentity.valueOf(resource.store()).database(), Bytes.ofUtf8(resource.key()));
+    return getResource(key).store().equals(resource.store()) ? key : null;
   }
 
   private long readFrozenTtl(DatabaseKey key) throws IOException {
@@ -210,13 +246,10 @@ final class RedisStore implements PrivateStore {
 
   @Override
   public boolean fireExpiry(Resource resource) throws IOException {
-    for (DatabaseKey key : server.listKeys()) {
-      if (getResource(key).equals(resource.withoutField())
-          && server.executeOnKey("PTTL", key).asLong() > 0) {
-        return server.executeOnKey("DEL", key).asLong() == 1;
-      }
-    }
-    return false;
+    DatabaseKey key = findKey(resource);
+    return key != null
+        && server.executeOnKey("PTTL", key).asLong() > 0
+        && server.executeOnKey("DEL", key).asLong() == 1;
   }
 
   @Override
@@ -293,4 +326,6 @@ final class RedisStore implements PrivateStore {
   private static int getDatabase(Operation operation) {
     return RedisIdentity.valueOf(operation.target()).database();
   }
+
+  private record SnapshotKey(DatabaseKey key, KeyContent stream) {}
 }

@@ -70,10 +70,20 @@ final class RedissonLocks {
 
   /** Returns {@code value} without the holder's thread id if {@code key} is named like a lock. */
   StoredValue maskHolder(DatabaseKey key, StoredValue value) {
-    boolean lock =
-        value.shape() == StoredValue.Shape.FIELDS
-            && events.stream().anyMatch(event -> hashPattern(event.key) == hashPattern(key));
-    return lock ? HELD : value;
+    return value.shape() == StoredValue.Shape.FIELDS && isLock(key) ? HELD : value;
+  }
+
+  /** Reverses {@link #maskHolder}, with a holder that is not part of the replay. */
+  StoredValue unmaskHolder(DatabaseKey key, StoredValue value) {
+    return value.equals(HELD) && isLock(key)
+        ? new StoredValue(
+            StoredValue.Shape.FIELDS,
+            List.of(new StoredValue.Element(Bytes.ofUtf8(OUTSIDE_HOLDER), Bytes.ofUtf8("1"))))
+        : value;
+  }
+
+  private boolean isLock(DatabaseKey key) {
+    return events.stream().anyMatch(event -> hashPattern(event.key) == hashPattern(key));
   }
 
   private static long hashPattern(DatabaseKey key) {

@@ -56,6 +56,7 @@ final class SeedDerivation {
         break;
       }
       if (!(observation.effect instanceof KeyEffect.TtlWrite
+          || observation.effect instanceof KeyEffect.TtlEstimate
           || observation.effect instanceof KeyEffect.TtlRead)) {
         readsByTrace
             .computeIfAbsent(observation.command.getTraceId(), unused -> new ArrayList<>())
@@ -87,7 +88,13 @@ final class SeedDerivation {
       boolean beforeCut = observation.command.event().position().startMicros() < cutMicros;
       Consumer<KeyEffect> addRead = beforeCut ? reads::addFirst : reads::addLast;
       KeyEffect effect = observation.effect;
-      if (constant) {
+      if (effect instanceof KeyEffect.TtlWrite ttl && beforeCut) {
+        long elapsedMillis =
+            (cutMicros
+                    - (ttl.absolute() ? 0 : observation.command.event().position().startMicros()))
+                / 1000;
+        addRead.accept(new KeyEffect.TtlEstimate(ttl.key(), ttl.millis() - elapsedMillis));
+      } else if (constant || effect instanceof KeyEffect.TtlEstimate) {
         addRead.accept(effect);
       } else if (effect instanceof KeyEffect.CellAccess access
           && access.keyType() != KeyType.STREAM) {

@@ -95,9 +95,14 @@ final class RecordingClient implements Closeable {
   Event recordRequest(RedisRequest request, boolean withPreImage) throws IOException {
     RedisCommand last = request.commands().get(0);
     RedisCommand probe = withPreImage ? PreImageProbe.createProbe(last) : null;
+    RedisCommand ttlProbe = request.transaction() ? null : PreImageProbe.createTtlProbe(last);
     RedisSeedHints hints =
         new RedisSeedHints(
-            "", List.of(), probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe), networkId);
+            "",
+            List.of(),
+            probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe),
+            networkId,
+            ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()));
     if (request.transaction()) {
       sendCommand("MULTI");
       for (RedisCommand command : request.commands()) {

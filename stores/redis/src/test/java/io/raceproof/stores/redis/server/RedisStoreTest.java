@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
@@ -111,6 +112,45 @@ class RedisStoreTest {
     assertThat(client.sendCommand("PTTL lock")).isEqualTo("1");
     assertThat(stores.fireExpiry(LOCK)).isTrue();
     assertThat(client.sendCommand("GET lock")).isEqualTo("(nil)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SET k 1", "HSET k a 1 b 2", "SADD k a b", "ZADD k 2 a 1 b", "RPUSH k b a b"})
+  void recreatesADeletedEntryWithItsTimeToLive(String command) throws IOException {
+    client.sendCommand(command);
+    client.sendCommand("EXPIRE k 30");
+    String type = client.sendCommand("TYPE k");
+    StoreState.Entry entry = stores.snapshotState().entries().get(0);
+    assertThat(entry.ttlMillis()).isEqualTo(30_000);
+
+    stores.deleteEntry(entry.key());
+    assertThat(stores.snapshotState().entries()).isEmpty();
+    stores.replaceEntry(entry);
+    assertThat(stores.snapshotState().entries()).containsExactly(entry);
+    assertThat(client.sendCommand("TYPE k")).isEqualTo(type);
+  }
+
+  @Test
+  void replacesTheEntriesOfAStream() throws IOException {
+    client.sendCommand("XADD events 5-1 status new");
+    client.sendCommand("XADD events 5-2 status paid");
+    StoreState.Entry entry = stores.snapshotState().entries().get(0);
+    String expected = client.sendCommand("XRANGE events - +");
+    client.sendCommand("XDEL events 5-2");
+
+    stores.replaceEntry(entry);
+    assertThat(client.sendCommand("XRANGE events - +")).isEqualTo(expected);
+  }
+
+  @Test
+  void seedsATimeToLiveThatAnUnrecordedRequestSet() throws IOException {
+    client.sendCommand("SET hits 3 EX 10");
+    client.recordCommand("GET hits");
+    client.recordCommand("INCR hits");
+
+    resetToRecording();
+    assertThat(client.sendCommand("TTL hits")).isEqualTo("10");
   }
 
   @Test

@@ -14,6 +14,10 @@ public record SqlIdentity(SqlDialect dialect, String host, int port, String data
   private static final Pattern FORMAT =
       Pattern.compile("(postgresql|mysql)://([^/]+):(\\d{1,5})/(.*)");
 
+  public static boolean isIdentity(String text) {
+    return FORMAT.matcher(text).matches();
+  }
+
   public static SqlIdentity valueOf(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches()) {

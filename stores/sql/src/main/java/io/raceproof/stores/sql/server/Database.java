@@ -2,9 +2,11 @@ package io.raceproof.stores.sql.server;
 
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -17,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One database of a private server, through a control connection. A table's baseline is its content
@@ -32,6 +36,7 @@ final class Database implements AutoCloseable {
 
   private final Map<String, List<Row>> baselines = new HashMap<>();
   private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
+  private final RowCodec codec = new RowCodec();
   private List<Table> tables = List.of();
   private List<List<SqlValue>> schemaVersion = List.of();
 
@@ -67,7 +72,36 @@ final class Database implements AutoCloseable {
   }
 
   void advanceSequences() throws SQLException {
-    server.advanceSequences(connection);
+    server.advanceSequences(connection, () -> 0);
+  }
+
+  /** Short distances conserve the range of recognizable keys. */
+  void shiftSequences() throws SQLException {
+    AtomicInteger sequenceIndex = new AtomicInteger();
+    server.advanceSequences(connection, () -> 17 * (1 + sequenceIndex.getAndIncrement() % 8));
+  }
+
+  RowCodec getCodec() {
+    return codec;
+  }
+
+  /**
+   * Replaces the rows that {@code key} names, if it is this database's. A null {@code value}
+   * deletes them.
+   */
+  void replaceEntry(Resource key, @Nullable StoredValue value) throws SQLException {
+    for (Table table : tables) {
+      if (key.store().equals(identity.toString())
+          && SqlKeys.getTable(key.key()).equals(table.keyPrefix())) {
+        List<Row> rows = readRows(table);
+        int index = rows.stream().map(table::formatRowKey).toList().indexOf(key.key());
+        rows.removeIf(row -> table.formatRowKey(row).equals(key.key()));
+        if (value != null) {
+          rows.addAll(index < 0 ? rows.size() : index, codec.decodeRows(table, value));
+        }
+        replaceRows(table, rows);
+      }
+    }
   }
 
   SchemaConstraints getConstraints(String schema) throws SQLException {

@@ -2,14 +2,11 @@ package io.raceproof.stores.sql.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raceproof.payload.DisplayText;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
-import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.stores.api.UnknownRead;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -38,6 +35,10 @@ final class DatabaseSeed {
     this.database = database;
     this.replayed = replayed;
     recordedEvents = filterEvents(serverEvents);
+  }
+
+  Database getDatabase() {
+    return database;
   }
 
   void resetDatabase() throws SQLException {
@@ -123,33 +124,9 @@ final class DatabaseSeed {
               entries.add(
                   new StoreState.Entry(
                       database.createResource(key, ""),
-                      table.getRowKey().isEmpty() || rows.size() > 1
-                          ? encodeRows(rows)
-                          : encodeRow(rows.get(0)))));
+                      database.getCodec().encodeRows(table, rows))));
     }
     return entries;
-  }
-
-  private static StoredValue encodeRow(Row row) {
-    return new StoredValue(
-        StoredValue.Shape.FIELDS,
-        row.cells().entrySet().stream()
-            .filter(cell -> !cell.getValue().isNull())
-            .map(
-                cell ->
-                    new StoredValue.Element(
-                        Bytes.ofUtf8(cell.getKey()), Bytes.ofUtf8(cell.getValue().text())))
-            .toList());
-  }
-
-  private static StoredValue encodeRows(List<Row> rows) {
-    return new StoredValue(
-        StoredValue.Shape.SEQUENCE,
-        rows.stream()
-            .map(row -> DisplayText.describeValue(encodeRow(row)))
-            .sorted()
-            .map(text -> new StoredValue.Element(Bytes.EMPTY, Bytes.ofUtf8(text)))
-            .toList());
   }
 
   private void requireTables() {

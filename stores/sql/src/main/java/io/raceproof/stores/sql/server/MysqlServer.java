@@ -17,6 +17,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** A private MariaDB or MySQL server without durability, whose lock waits never time out. */
 final class MysqlServer implements SqlServer {
@@ -150,7 +151,7 @@ final class MysqlServer implements SqlServer {
   }
 
   @Override
-  public void advanceSequences(Connection connection) throws SQLException {
+  public void advanceSequences(Connection connection, IntSupplier distances) throws SQLException {
     for (List<SqlValue> table :
         Queries.listRows(
             connection,
@@ -162,13 +163,14 @@ final class MysqlServer implements SqlServer {
             AND data_type IN ('int', 'bigint'))
         """)) {
       long current = table.get(1).toNumber().orElse(BigDecimal.ONE).longValue();
-      if (GeneratedKeys.roundUp(current) != current) {
+      long target = GeneratedKeys.roundUp(current) + distances.getAsInt();
+      if (target != current) {
         executeStatement(
             connection,
             "ALTER TABLE "
                 + quoteName(connection, table.get(0).text())
                 + " AUTO_INCREMENT = "
-                + GeneratedKeys.roundUp(current));
+                + target);
       }
     }
     // Hibernate's pooled allocator hands out the ids below the value that it fetched.
@@ -178,11 +180,14 @@ final class MysqlServer implements SqlServer {
             connection,
             "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = database() AND column_name IN ('next_val', 'next_not_cached_value')")) {
       String name = quoteName(connection, sequence.get(0).text());
-      executeStatement(
-          connection,
-          sequence.get(1).text().equals("next_val")
-              ? "UPDATE " + name + " SET next_val = " + start + " WHERE next_val < " + start
-              : "SELECT setval(" + name + ", " + start + ")");
+      String target =
+          "greatest(" + sequence.get(1).text() + ", " + start + ") + " + distances.getAsInt();
+      if (sequence.get(1).text().equals("next_val")) {
+        executeStatement(connection, "UPDATE " + name + " SET next_val = " + target);
+      } else {
+        String value = Queries.listTexts(connection, "SELECT " + target + " FROM " + name).get(0);
+        executeStatement(connection, "SELECT setval(" + name + ", " + value + ")");
+      }
     }
   }
 

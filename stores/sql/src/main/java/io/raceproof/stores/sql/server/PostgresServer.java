@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 
 /** A private PostgreSQL server without durability or background work. */
@@ -160,13 +161,13 @@ final class PostgresServer implements SqlServer {
   }
 
   @Override
-  public void advanceSequences(Connection connection) throws SQLException {
+  public void advanceSequences(Connection connection, IntSupplier distances) throws SQLException {
     for (List<SqlValue> sequence :
         Queries.listRows(
             connection,
             "SELECT format('%I.%I', schemaname, sequencename), coalesce(last_value, start_value), max_value FROM pg_sequences")) {
       long current = Long.parseLong(sequence.get(1).text());
-      long target = GeneratedKeys.roundUp(current);
+      long target = GeneratedKeys.roundUp(current) + distances.getAsInt();
       if (target != current && target < Long.parseLong(sequence.get(2).text())) {
         Queries.listRows(
             connection, "SELECT setval(?::regclass, " + target + ")", sequence.get(0).text());

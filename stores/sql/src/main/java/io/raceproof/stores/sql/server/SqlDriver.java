@@ -4,11 +4,13 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
@@ -37,6 +39,16 @@ public final class SqlDriver implements StoreDriver {
   public PrivateStore startStore(StoreAddress address, StoreEnvironment environment)
       throws IOException {
     return new SqlStore(environment);
+  }
+
+  @Override
+  public boolean ownsKey(Resource key) {
+    return SqlIdentity.isIdentity(key.store());
+  }
+
+  @Override
+  public String getPattern(Resource key) {
+    return SqlKeys.getTable(key.key());
   }
 
   @Override

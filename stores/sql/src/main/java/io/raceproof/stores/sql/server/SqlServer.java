@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** A private database server on loopback, which accepts {@link #USER} without a password. */
 interface SqlServer extends Closeable {
@@ -41,8 +42,11 @@ interface SqlServer extends Closeable {
   /** Returns the names of the tables whose rows also belong to a partitioned table. */
   List<String> listPartitions(Connection connection) throws SQLException;
 
-  /** Moves each sequence of the connection's database to {@link GeneratedKeys}. */
-  void advanceSequences(Connection connection) throws SQLException;
+  /**
+   * Moves each sequence of the connection's database to {@link GeneratedKeys}, and on by the next
+   * of {@code distances}.
+   */
+  void advanceSequences(Connection connection, IntSupplier distances) throws SQLException;
 
   /** Returns what precedes VALUES in an INSERT that sets identity columns. */
   String getIdentityOverride();

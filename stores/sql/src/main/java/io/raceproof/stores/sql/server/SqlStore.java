@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.run.StoreState;
@@ -84,7 +85,7 @@ final class SqlStore implements PrivateStore {
       if (operation.completion() == Completion.PENDING && !operation.request().isEmpty()) {
         try (Connection connection = server.openConnection(identity.database())) {
           server.configureControlConnection(connection);
-          server.advanceSequences(connection);
+          server.advanceSequences(connection, () -> 0);
         }
       }
     } catch (SQLException e) {
@@ -116,6 +117,21 @@ final class SqlStore implements PrivateStore {
     List<StoreState.Entry> entries = new ArrayList<>();
     loadedSeed.forEachDatabase(seed -> entries.addAll(seed.snapshotEntries()));
     return entries;
+  }
+
+  @Override
+  public synchronized void replaceEntry(StoreState.Entry entry) {
+    loadedSeed.forEachDatabase(seed -> seed.getDatabase().replaceEntry(entry.key(), entry.value()));
+  }
+
+  @Override
+  public synchronized void deleteEntry(Resource key) {
+    loadedSeed.forEachDatabase(seed -> seed.getDatabase().replaceEntry(key, null));
+  }
+
+  @Override
+  public synchronized void shiftSequences() {
+    loadedSeed.forEachDatabase(seed -> seed.getDatabase().shiftSequences());
   }
 
   @Override
