@@ -1,11 +1,16 @@
 package io.raceproof.controller;
 
+import io.raceproof.controller.blob.BlobDirectory;
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.ReplicatedBlobStore;
 import io.raceproof.controller.leader.LeaderServices;
 import io.raceproof.controller.raft.NoLeaderException;
+import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.controller.raft.PeerTransport;
 import io.raceproof.controller.raft.RaftNode;
 import io.raceproof.controller.raft.RaftSettings;
 import io.raceproof.controller.raft.Voter;
+import io.raceproof.controller.raft.VoterStatus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.concurrent.PeriodicTask;
@@ -17,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +33,14 @@ public final class Controller implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration BLOB_SCAN_INTERVAL = Duration.ofSeconds(1);
 
   private final ControllerState state;
   private final RaftNode raft;
+  private final ReplicatedBlobStore blobs;
   private final Supplier<Configuration> configuration;
   private final PeriodicTask maintenance;
+  private final PeriodicTask blobMaintenance;
   private @Nullable LeaderServices services;
   private long servicesTerm;
 
@@ -45,7 +54,8 @@ public final class Controller implements Closeable {
   public Controller(Options options, PeerTransport transport, Supplier<Configuration> configuration)
       throws IOException {
     this.configuration = configuration;
-    state = new ControllerState(options.directory().resolve("blobs"));
+    BlobDirectory localBlobs = new BlobDirectory(options.directory().resolve("blobs"));
+    state = new ControllerState(localBlobs);
     raft =
         new RaftNode(
             new RaftSettings(
@@ -55,6 +65,9 @@ public final class Controller implements Closeable {
                 ELECTION_TIMEOUT),
             transport,
             state);
+    blobs = new ReplicatedBlobStore(localBlobs, new BlobGroup(), transport);
+    blobMaintenance =
+        PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, blobs::runMaintenance);
     maintenance =
         PeriodicTask.start(
             "controller-maintenance",
@@ -70,6 +83,17 @@ public final class Controller implements Closeable {
     return raft;
   }
 
+  public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
+    return method.isBlobMethod()
+        ? blobs.handleRequest(method, request)
+        : raft.handlePeerRequest(method, request);
+  }
+
+  /** Whether this controller has caught up with the others' log and blobs since its start. */
+  public boolean isRecovered() throws IOException {
+    return raft.getStatus().recovered() && blobs.isRecovered();
+  }
+
   public boolean isLeader() {
     return raft.isLeader();
   }
@@ -80,7 +104,7 @@ public final class Controller implements Closeable {
   public <T> T getService(Class<T> type) throws NoLeaderException {
     LeaderServices current = requireServices();
     return type == ControllerGroup.class
-        ? type.cast(new VoterService(raft))
+        ? type.cast(new VoterService(raft, blobs))
         : current.getService(type);
   }
 
@@ -94,6 +118,7 @@ public final class Controller implements Closeable {
           new LeaderServices(
               raft,
               state,
+              blobs,
               configuration,
               () ->
                   startAt.plusNanos(System.nanoTime() - startNanos).truncatedTo(ChronoUnit.MILLIS));
@@ -105,6 +130,25 @@ public final class Controller implements Closeable {
   @Override
   public void close() throws IOException {
     maintenance.close();
+    blobMaintenance.close();
+    blobs.close();
     raft.close();
+  }
+
+  private final class BlobGroup implements ReplicatedBlobStore.Group {
+    @Override
+    public VoterStatus getStatus() throws IOException {
+      return raft.getStatus();
+    }
+
+    @Override
+    public Set<BlobId> listReferences() {
+      return state.listBlobIds();
+    }
+
+    @Override
+    public void awaitReadIndex() throws IOException {
+      raft.awaitReadIndex();
+    }
   }
 }

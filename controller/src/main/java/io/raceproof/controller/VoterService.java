@@ -1,17 +1,22 @@
 package io.raceproof.controller;
 
+import io.raceproof.controller.blob.ReplicatedBlobStore;
 import io.raceproof.controller.raft.RaftNode;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Adds and removes one voter at a time. */
 final class VoterService implements ControllerGroup {
   private final RaftNode raft;
+  private final ReplicatedBlobStore blobs;
 
-  VoterService(RaftNode raft) {
+  VoterService(RaftNode raft, ReplicatedBlobStore blobs) {
     this.raft = raft;
+    this.blobs = blobs;
   }
 
   @Override
@@ -25,7 +30,12 @@ final class VoterService implements ControllerGroup {
 
   @Override
   public void removeController(String nodeId) throws IOException {
-    raft.changeVoters(
-        voters -> voters.stream().filter(voter -> !voter.id().equals(nodeId)).toList());
+    UnaryOperator<List<Voter>> removal =
+        voters -> voters.stream().filter(voter -> !voter.id().equals(nodeId)).toList();
+    List<Voter> remaining = removal.apply(raft.getStatus().voters());
+    if (!remaining.isEmpty()) {
+      blobs.awaitRepair(remaining);
+    }
+    raft.changeVoters(removal);
   }
 }

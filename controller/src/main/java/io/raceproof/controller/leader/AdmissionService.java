@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureTable;
@@ -27,7 +28,7 @@ final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
   private static final long OFFER_TIMEOUT_MILLIS = 1000;
 
-  /** Lets one request of offers at a time compete with heartbeats for the state's monitor. */
+  /** Lets one request of offers at a time compete with heartbeats for the state's lock. */
   private final Semaphore offerPermit = new Semaphore(1, /* fair= */ true);
 
   private final StateAccess access;
@@ -96,9 +97,10 @@ final class AdmissionService implements CandidateSink {
       access.commitCommand(
           new StateCommand.MarkIncomplete(witness, candidate.conflict(), reason, access.getTime()));
     } else if (access.callLocked(state -> hasCapacity(state, witness))) {
+      BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitCommand(
           new StateCommand.EnqueueCandidate(
-              witness, candidate.conflict(), candidate.compressed(), access.getTime()));
+              witness, candidate.conflict(), stored, access.getTime()));
     } else {
       // A failure would make the collector resend the traces and retain its log.
       access.runLocked(state -> untested.markDeferred(witness, access.getTime()));
@@ -149,12 +151,12 @@ final class AdmissionService implements CandidateSink {
     }
   }
 
-  /** The caller holds the state's monitor. */
+  /** The caller holds the state's lock. */
   int countReservations() {
     return reservations.getCount();
   }
 
-  /** The caller holds the state's monitor while it uses the result. */
+  /** The caller holds the state's lock while it uses the result. */
   UntestedClasses getUntestedClasses() {
     return untested;
   }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * The latest status of each collector and progress of each emitter. Except for {@link #saveCounts},
- * callers hold the state's monitor.
+ * callers hold the state's lock.
  */
 final class CoverageTracker {
   private static final int RECENT_SECOND_COUNT = 120;

@@ -17,6 +17,7 @@ import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Answers queries for findings. Owners and suppressions come from the leader's current
@@ -46,7 +46,7 @@ final class FindingService implements FindingStore {
   @Override
   public FindingPage listFindings(FindingQuery query) throws IOException {
     admission.saveOccurrences();
-    List<Finding> findings = access.readLinearizable(this::listAll);
+    List<Finding> findings = listAll();
     List<Finding> matches =
         findings.stream()
             .filter(query::matches)
@@ -64,13 +64,20 @@ final class FindingService implements FindingStore {
   @Override
   public FindingDetail getFinding(String id) throws IOException {
     admission.saveOccurrences();
-    return access.readLinearizable(
-        state -> {
-          Optional<StoredBundle> stored = readBundle(state, id);
-          return stored.isPresent()
-              ? new FindingDetail(stored.get().finding(), stored.get().decodeProof())
-              : new FindingDetail(describeSignature(state, requireSignature(state, id)), null);
-        });
+    record Match(Finding finding, Optional<StoredBundle> bundle) {}
+    Match match =
+        access.readLinearizable(
+            state -> {
+              Optional<StoredBundle> bundle = findBundle(state, id);
+              return new Match(
+                  bundle
+                      .map(StoredBundle::finding)
+                      .orElseGet(() -> describeSignature(state, requireSignature(state, id))),
+                  bundle);
+            });
+    return new FindingDetail(
+        match.finding(),
+        match.bundle().isPresent() ? match.bundle().get().readProof(access) : null);
   }
 
   @Override
@@ -78,7 +85,7 @@ final class FindingService implements FindingStore {
     return access
         .readLinearizable(
             state ->
-                readBundle(state, id)
+                findBundle(state, id)
                     .orElseThrow(
                         () ->
                             new IllegalArgumentException(
@@ -89,7 +96,7 @@ final class FindingService implements FindingStore {
                                         describeSignature(state, requireSignature(state, id))
                                             .state())
                                     + ", so it has no bundle")))
-        .decodeBundle();
+        .readBundle(access);
   }
 
   @Override
@@ -117,26 +124,29 @@ final class FindingService implements FindingStore {
     return counts;
   }
 
-  /** The caller holds the state's monitor. */
-  List<Finding> listAll(ControllerState state) {
-    return Stream.concat(
-            state.getReports().listReports().stream().map(this::describeReport),
-            state.getSignatures().listHistories().stream()
-                .filter(history -> history.findReport(state.getReports()).isEmpty())
-                .map(history -> describeSignature(state, history)))
-        .toList();
+  /** Reads reports last, so that a signature which is confirmed meanwhile is not omitted. */
+  List<Finding> listAll() throws IOException {
+    List<Finding> findings = new ArrayList<>();
+    access.forEachLocked(
+        access.readLinearizable(state -> List.copyOf(state.getSignatures().listHistories())),
+        (state, history) -> {
+          if (history.findReport(state.getReports()).isEmpty()) {
+            findings.add(describeSignature(state, history));
+          }
+        });
+    access.forEachLocked(
+        access.callLocked(state -> List.copyOf(state.getReports().listReports())),
+        (state, report) -> findings.add(describeReport(report)));
+    return findings;
   }
 
   /** The id of a confirmed signature leads to its report. */
-  private Optional<StoredBundle> readBundle(ControllerState state, String id) throws IOException {
-    Optional<Report> report =
-        state
-            .getReports()
-            .findReport(id)
-            .or(() -> requireSignature(state, id).findReport(state.getReports()));
-    return report.isEmpty()
-        ? Optional.empty()
-        : Optional.of(StoredBundle.readReport(state, report.get(), describeReport(report.get())));
+  private Optional<StoredBundle> findBundle(ControllerState state, String id) {
+    return state
+        .getReports()
+        .findReport(id)
+        .or(() -> requireSignature(state, id).findReport(state.getReports()))
+        .map(report -> new StoredBundle(describeReport(report), report.getProof()));
   }
 
   private static SignatureHistory requireSignature(ControllerState state, String id) {

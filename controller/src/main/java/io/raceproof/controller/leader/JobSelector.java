@@ -19,7 +19,7 @@ import java.util.Set;
  * another. Within a priority, the signature that has had the fewest replays comes first, then a job
  * whose key has no backlog of its own, then the job with the fewest cold services, then the oldest.
  * In a backlog, every second lease takes the class that appeared last instead; without an anomaly,
- * that of an untested signature. Callers hold the state's monitor.
+ * that of an untested signature. Callers hold the state's lock.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =

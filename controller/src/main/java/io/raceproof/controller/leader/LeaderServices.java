@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.protocol.config.Configuration;
@@ -33,9 +34,10 @@ public final class LeaderServices {
   public LeaderServices(
       Consensus consensus,
       ControllerState state,
+      BlobStore blobs,
       Supplier<Configuration> configuration,
       InstantSource clock) {
-    access = new StateAccess(consensus, state, clock);
+    access = new StateAccess(consensus, state, blobs, clock);
     nodes = new NodeService(access);
     coverage = new CoverageTracker(access);
     collectors = new CollectorService(access, coverage);

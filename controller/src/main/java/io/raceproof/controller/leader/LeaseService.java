@@ -1,16 +1,16 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.controller.state.BlobStore;
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
-import io.raceproof.controller.state.Priority;
-import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.controller.state.StoredProof;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.CompressedJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,26 @@ final class LeaseService implements ReplayQueue {
   /** {@code buildFingerprints} are the worker's at the start of the job. */
   private record Lease(Instant expiresAt, Map<String, Long> buildFingerprints) {}
 
+  /** {@code report} is null unless {@code job} is a rerun. */
+  private record LeasedJob(Job job, @Nullable StoredBundle report) {
+    static LeasedJob of(ControllerState state, Job job) {
+      return new LeasedJob(
+          job,
+          state
+              .getReports()
+              .findReport(job.groupId())
+              .map(report -> new StoredBundle(report.toFinding(), report.getProof()))
+              .orElse(null));
+    }
+
+    ReplayJob readJob(StateAccess access) throws IOException {
+      return new ReplayJob(
+          job.id(),
+          Bytes.wrap(access.readBlob(job.candidate())),
+          report == null ? null : report.readBundle(access));
+    }
+  }
+
   LeaseService(StateAccess access, NodeService nodes, JobSelector selector) {
     this.access = access;
     this.nodes = nodes;
@@ -54,7 +73,7 @@ final class LeaseService implements ReplayQueue {
   public @Nullable ReplayJob leaseJob(String workerId, Set<String> warmServices)
       throws IOException {
     int slotCount = nodes.countSlots();
-    Optional<Supplier<ReplayJob>> decoder =
+    Optional<LeasedJob> leased =
         access.callLocked(
             state -> {
               Job job =
@@ -65,23 +84,9 @@ final class LeaseService implements ReplayQueue {
               leases.put(
                   job.id(),
                   new Lease(access.getTime().plus(LEASE_TIMEOUT), getFingerprints(workerId)));
-              return Optional.of(readJob(state, job));
+              return Optional.of(LeasedJob.of(state, job));
             });
-    return decoder.map(Supplier::get).orElse(null);
-  }
-
-  /**
-   * Reads the job's blobs. The result decompresses a rerun's, which does not need the state's
-   * monitor.
-   */
-  private static Supplier<ReplayJob> readJob(ControllerState state, Job job) throws IOException {
-    if (job.priority() != Priority.RERUN) {
-      byte[] candidate = state.getBlobs().readBlob(BlobStore.Kind.CANDIDATE, job.id());
-      return () -> new ReplayJob(job.id(), Bytes.wrap(candidate), null);
-    }
-    Report report = state.getReports().findReport(job.groupId()).orElseThrow();
-    StoredBundle stored = StoredBundle.readReport(state, report, report.toFinding());
-    return () -> new ReplayJob(job.id(), stored.candidate(), stored.decodeBundle());
+    return leased.isPresent() ? leased.get().readJob(access) : null;
   }
 
   @Override
@@ -112,8 +117,15 @@ final class LeaseService implements ReplayQueue {
               relevant.keySet().retainAll(services);
               return relevant;
             });
-    access.commitCommand(
-        new StateCommand.CompleteJob(jobId, verdict, fingerprints, access.getTime()));
+    if (verdict instanceof Verdict.Confirmed confirmed) {
+      BlobId stored = access.storeBlob(CompressedJson.encodeValue(confirmed.proof()));
+      access.commitCommand(
+          new StateCommand.ConfirmJob(
+              jobId, StoredProof.of(stored, confirmed.proof()), fingerprints, access.getTime()));
+    } else {
+      access.commitCommand(
+          new StateCommand.CompleteJob(jobId, verdict, fingerprints, access.getTime()));
+    }
   }
 
   void expireLeases() throws IOException {
@@ -145,7 +157,7 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
-  /** The caller holds the state's monitor. */
+  /** The caller holds the state's lock. */
   boolean isLeased(Job job) {
     return leases.containsKey(job.id());
   }

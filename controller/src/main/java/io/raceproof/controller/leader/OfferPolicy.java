@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /**
  * Decides which offers are assembled, and when the others are repeated. See
- * journal/replay-scheduling.md. Callers hold the state's monitor.
+ * journal/replay-scheduling.md. Callers hold the state's lock.
  */
 final class OfferPolicy {
   private static final int MAX_JOBS_PER_SIGNATURE = 16;

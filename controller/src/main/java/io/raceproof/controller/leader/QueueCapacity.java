@@ -14,14 +14,14 @@ record QueueCapacity(int usedCount, int repeatedAnomalyCount, int slotCount) {
   static final int MAX_JOB_COUNT = 4096;
   private static final int EIGHTH = MAX_JOB_COUNT / 8;
 
-  /** Bounds the queued candidates, and so a snapshot, at about 512 MiB. */
+  /** Bounds the queued candidates at about 512 MiB. */
   private static final int BYTES_PER_JOB = 128 << 10;
 
   static QueueCapacity measureQueue(ControllerState state, int slotCount) {
     long byteCount = 0;
     int repeatedAnomalyCount = 0;
     for (Job job : state.getJobs().listJobs()) {
-      byteCount += state.getBlobs().getCandidateBytes(job.id());
+      byteCount += job.priority() == Priority.RERUN ? 0 : job.candidate().byteCount();
       repeatedAnomalyCount += job.priority() == Priority.REPEATED_ANOMALY ? 1 : 0;
     }
     return new QueueCapacity(

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 /**
  * The accepted offers whose candidates have not arrived. One collector at a time assembles a class,
  * and each {@link Quota} bounds the trace lookups and Raft writes of one kind of offer. Callers
- * hold the state's monitor.
+ * hold the state's lock.
  */
 final class Reservations {
   /** An assembly that takes longer is waiting for a window, or its collector has failed. */

@@ -1,30 +1,38 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.StateCommand;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's access to the replicated state. The state's monitor also guards every leader service's
+ * A leader's access to the replicated state. The state's lock also guards every leader service's
  * own fields. No caller may hold it while it commits, because applying a command needs it.
  */
 final class StateAccess {
+  private static final int ELEMENTS_PER_LOCK = 256;
+
   private final Consensus consensus;
   private final ControllerState state;
+  private final BlobStore blobs;
   private final InstantSource clock;
 
   interface StateFunction<T extends @Nullable Object> {
     T apply(ControllerState state) throws IOException;
   }
 
-  StateAccess(Consensus consensus, ControllerState state, InstantSource clock) {
+  StateAccess(Consensus consensus, ControllerState state, BlobStore blobs, InstantSource clock) {
     this.consensus = consensus;
     this.state = state;
+    this.blobs = blobs;
     this.clock = clock;
   }
 
@@ -34,15 +42,16 @@ final class StateAccess {
 
   /** Reads the local state, which is stale if another leader has been elected. */
   <T extends @Nullable Object> T callLocked(StateFunction<T> function) throws IOException {
-    synchronized (state) {
+    state.getLock().lock();
+    try {
       return function.apply(state);
+    } finally {
+      state.getLock().unlock();
     }
   }
 
   void runLocked(Consumer<ControllerState> action) {
-    synchronized (state) {
-      action.accept(state);
-    }
+    state.runLocked(() -> action.accept(state));
   }
 
   /** Reads a state that includes every command committed before the call. */
@@ -53,5 +62,30 @@ final class StateAccess {
 
   void commitCommand(StateCommand command) throws IOException {
     consensus.submitCommand(command.encode());
+  }
+
+  /** Visits many elements, and releases the lock at intervals so that heartbeats do not wait. */
+  <T> void forEachLocked(List<T> elements, BiConsumer<ControllerState, T> action) {
+    for (int start = 0; start < elements.size(); start += ELEMENTS_PER_LOCK) {
+      List<T> chunk = elements.subList(start, Math.min(elements.size(), start + ELEMENTS_PER_LOCK));
+      runLocked(locked -> chunk.forEach(element -> action.accept(locked, element)));
+    }
+  }
+
+  /** The blob is deleted unless {@link ControllerState#listBlobIds} soon includes it. */
+  BlobId storeBlob(byte[] content) throws IOException {
+    requireUnlocked();
+    return blobs.storeBlob(content);
+  }
+
+  byte[] readBlob(BlobId id) throws IOException {
+    requireUnlocked();
+    return blobs.readBlob(id);
+  }
+
+  private void requireUnlocked() {
+    if (state.getLock().isHeldByCurrentThread()) {
+      throw new IllegalStateException("blob I/O must not hold the state's lock");
+    }
   }
 }

@@ -12,6 +12,7 @@ import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
@@ -51,6 +52,8 @@ final class StatusService implements StatusSource {
 
   @Override
   public ClusterStatus getStatus() throws IOException {
+    Map<FindingState, Integer> findingCounts =
+        FindingService.countStates(sources.findings().listAll());
     return access.readLinearizable(
         state -> {
           List<CollectorStatus> collectors = sources.coverage().listStatuses(state);
@@ -85,7 +88,7 @@ final class StatusService implements StatusSource {
               nodes,
               emitters,
               queue,
-              FindingService.countStates(sources.findings().listAll(state)),
+              findingCounts,
               hotKeys,
               listUnwatched(state),
               Alerts.listAlerts(nodes, emitters, queue));

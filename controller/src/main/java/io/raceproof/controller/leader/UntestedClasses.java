@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * What one leader remembers of the classes that were offered without a verdict: when each appeared,
  * which is all that distinguishes a new bug from a backlog, and which ones wait on collectors.
- * Callers hold the state's monitor.
+ * Callers hold the state's lock.
  */
 final class UntestedClasses {
   private static final int MAX_CLASS_COUNT = 100_000;

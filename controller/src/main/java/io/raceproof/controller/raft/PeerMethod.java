@@ -6,5 +6,14 @@ public enum PeerMethod {
   APPEND_ENTRIES,
   INSTALL_SNAPSHOT,
   START_ELECTION,
-  GET_VOTER_STATUS
+  GET_VOTER_STATUS,
+  STORE_BLOB,
+  READ_BLOB,
+  SELECT_STORED_BLOBS,
+  SELECT_UNREFERENCED_BLOBS,
+  REPAIR_BLOBS;
+
+  public boolean isBlobMethod() {
+    return compareTo(STORE_BLOB) >= 0;
+  }
 }

@@ -1,9 +1,9 @@
 package io.raceproof.controller.raft;
 
+import io.raceproof.protocol.io.Directories;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -77,16 +77,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
         checkLeader(division, request.getLeaderTerm());
         byte[] reply = server.installSnapshot(request).toByteArray();
         // Ratis publishes the snapshot by a rename in this directory.
-        try (FileChannel root =
-            FileChannel.open(division.getRaftStorage().getStorageDir().getRoot().toPath())) {
-          root.force(true);
-        }
+        Directories.forcePath(division.getRaftStorage().getStorageDir().getRoot().toPath());
         yield reply;
       }
       case START_ELECTION ->
           server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body)).toByteArray();
-      case GET_VOTER_STATUS ->
-          throw new IllegalArgumentException(method + " is not a Ratis method");
+      default -> throw new IllegalArgumentException(method + " is not a Ratis method");
     };
   }
 

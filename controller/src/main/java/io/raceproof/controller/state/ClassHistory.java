@@ -70,8 +70,11 @@ public record ClassHistory(
     return verdict instanceof Verdict.Ordered
         ? new ClassHistory(
             witnessClass, replayCount, lastReplayMillis, orderedCount + 1, atMillis, inconclusive)
-        : new ClassHistory(
-            witnessClass, replayCount + 1, atMillis, 0, 0, verdict instanceof Verdict.Inconclusive);
+        : withReplay(atMillis, verdict instanceof Verdict.Inconclusive);
+  }
+
+  ClassHistory withReplay(long atMillis, boolean undecided) {
+    return new ClassHistory(witnessClass, replayCount + 1, atMillis, 0, 0, undecided);
   }
 
   private Backoff getBackoff() {

@@ -1,5 +1,7 @@
 package io.raceproof.controller.state;
 
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.ReplicatedState;
 import io.raceproof.protocol.json.Json;
 import java.io.DataInputStream;
@@ -7,21 +9,27 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Everything that the controllers replicate. It changes only through {@link StateCommand}s, reads
  * no clock and iterates in insertion or key order, so equal logs give byte-identical snapshots.
  *
- * <p>A snapshot is a version byte, a length-prefixed JSON document, then the {@link BlobStore}.
+ * <p>A snapshot is a version byte and a length-prefixed JSON document. Candidates and proofs are
+ * blobs outside the state, which holds their ids.
  *
- * <p>Callers hold this object's monitor while they use any of its parts.
+ * <p>Callers hold {@link #getLock} while they use any of its parts.
  */
 public final class ControllerState implements ReplicatedState {
-  static final byte FORMAT_VERSION = 1;
+  static final byte FORMAT_VERSION = 2;
 
-  private final BlobStore blobs;
+  private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
+  private final StateMigration migration;
   private Tables tables = Tables.createEmpty();
 
   private record Tables(
@@ -36,9 +44,13 @@ public final class ControllerState implements ReplicatedState {
     }
   }
 
-  /** {@code blobDirectory} holds derived data only, and is emptied at each start. */
-  public ControllerState(Path blobDirectory) {
-    blobs = new BlobStore(blobDirectory);
+  /** {@code localBlobs} receives the blobs that version 1 kept in its commands and snapshots. */
+  public ControllerState(BlobStore localBlobs) {
+    migration = new StateMigration(localBlobs);
+  }
+
+  public ReentrantLock getLock() {
+    return lock;
   }
 
   public Membership getMembership() {
@@ -61,15 +73,39 @@ public final class ControllerState implements ReplicatedState {
     return tables.reports();
   }
 
-  public BlobStore getBlobs() {
-    return blobs;
+  /** Returns every blob that must be kept. Acquires the lock. */
+  public Set<BlobId> listBlobIds() {
+    List<BlobId> ids = new ArrayList<>();
+    runLocked(
+        () -> {
+          getJobs().listJobs().forEach(job -> ids.add(job.candidate()));
+          for (Report report : getReports().listReports()) {
+            ids.add(report.getProof().candidate());
+            ids.add(report.getProof().proof());
+          }
+        });
+    return new HashSet<>(ids);
+  }
+
+  public void runLocked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
-  public synchronized void applyCommand(byte[] bytes) throws IOException {
-    checkVersion(bytes[0]);
+  public void applyCommand(byte[] bytes) throws IOException {
+    byte[] json = Arrays.copyOfRange(bytes, 1, bytes.length);
     StateCommand command =
-        Json.decodeValue(Arrays.copyOfRange(bytes, 1, bytes.length), StateCommand.class);
+        Json.decodeValue(
+            isCurrentVersion(bytes[0]) ? json : migration.upgradeCommand(json), StateCommand.class);
+    runLocked(() -> applyTransition(command));
+  }
+
+  private void applyTransition(StateCommand command) {
     ReplayTransitions replays = new ReplayTransitions(this);
     if (command instanceof StateCommand.RegisterNode register) {
       getMembership().registerNode(register.member());
@@ -96,6 +132,8 @@ public final class ControllerState implements ReplicatedState {
       replays.enqueueReruns(enqueue);
     } else if (command instanceof StateCommand.CompleteJob complete) {
       replays.completeJob(complete);
+    } else if (command instanceof StateCommand.ConfirmJob confirm) {
+      replays.confirmJob(confirm);
     } else if (command instanceof StateCommand.MarkLateEvidence mark) {
       getReports()
           .findReport(mark.reportId())
@@ -107,7 +145,7 @@ public final class ControllerState implements ReplicatedState {
     }
   }
 
-  /** Runs without the monitor, which heartbeats need. No command is applied meanwhile. */
+  /** Runs without the lock, which heartbeats need. No command is applied meanwhile. */
   @Override
   public void writeSnapshot(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
@@ -115,30 +153,31 @@ public final class ControllerState implements ReplicatedState {
     output.writeByte(FORMAT_VERSION);
     output.writeInt(json.length);
     output.write(json);
-    blobs.writeTo(output);
   }
 
   @Override
-  public synchronized void readSnapshot(InputStream stream) throws IOException {
+  public void readSnapshot(InputStream stream) throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    checkVersion(input.readByte());
-    tables = Json.decodeValue(input.readNBytes(input.readInt()), Tables.class);
-    blobs.readFrom(input);
+    boolean current = isCurrentVersion(input.readByte());
+    byte[] json = input.readNBytes(input.readInt());
+    Tables decoded =
+        Json.decodeValue(current ? json : migration.upgradeSnapshot(json, input), Tables.class);
+    runLocked(() -> tables = decoded);
   }
 
   @Override
-  public synchronized void resetState() throws IOException {
-    tables = Tables.createEmpty();
-    blobs.deleteAll();
+  public void resetState() {
+    runLocked(() -> tables = Tables.createEmpty());
   }
 
-  private static void checkVersion(byte version) throws IOException {
-    if (version != FORMAT_VERSION) {
+  private static boolean isCurrentVersion(byte version) throws IOException {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
           "controller state has format version "
               + version
-              + "; this release reads version "
+              + "; this release reads versions 1 to "
               + FORMAT_VERSION);
     }
+    return version == FORMAT_VERSION;
   }
 }

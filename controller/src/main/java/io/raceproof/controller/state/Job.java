@@ -1,11 +1,12 @@
 package io.raceproof.controller.state;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.List;
 
 /**
- * A replay that has no verdict yet. A candidate job's id is also the id of its blob.
+ * A replay that has no verdict yet.
  *
  * @param groupId the id of the signature or, for a {@link Priority#RERUN}, of the report
  * @param processCount an estimate of the number of processes that the replay starts
@@ -15,6 +16,7 @@ public record Job(
     String groupId,
     Priority priority,
     Witness witness,
+    BlobId candidate,
     WitnessClass witnessClass,
     List<String> services,
     int processCount,

@@ -1,30 +1,24 @@
 package io.raceproof.controller.state;
 
-import io.raceproof.protocol.finding.Proof;
-import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Witness;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * The commands that span signatures, jobs, reports and blobs. After each, every blob belongs to one
- * job or report, and every candidate job's signature is stored.
+ * The commands that span signatures, jobs and reports. After each, every candidate job's signature
+ * is stored.
  */
 final class ReplayTransitions {
   private final SignatureTable signatures;
   private final JobTable jobs;
   private final ReportTable reports;
-  private final BlobStore blobs;
 
   ReplayTransitions(ControllerState state) {
     signatures = state.getSignatures();
     jobs = state.getJobs();
     reports = state.getReports();
-    blobs = state.getBlobs();
   }
 
   void addOccurrences(StateCommand.Occurrences occurrences) {
@@ -42,7 +36,7 @@ final class ReplayTransitions {
     signatures.evictSignatures(jobs);
   }
 
-  void enqueueCandidate(StateCommand.EnqueueCandidate command) throws IOException {
+  void enqueueCandidate(StateCommand.EnqueueCandidate command) {
     Witness witness = command.witness();
     SignatureHistory history = signatures.touchSignature(witness, command.conflict());
     if (history.isProven(witness, reports)
@@ -59,11 +53,12 @@ final class ReplayTransitions {
             history.getId(),
             priority,
             witness,
+            command.candidate(),
             witnessClass,
             command.conflict().services(),
             command.conflict().processCount(),
             command.at());
-    blobs.writeBlob(BlobStore.Kind.CANDIDATE, job.id(), command.compressedCandidate().unwrap());
+
     jobs.addJob(job);
     history.clearIncomplete(witness);
     signatures.evictSignatures(jobs);
@@ -80,6 +75,7 @@ final class ReplayTransitions {
                 reportId,
                 Priority.RERUN,
                 witness,
+                proof.get().candidate(),
                 WitnessClass.of(witness),
                 proof.get().services(),
                 proof.get().services().size(),
@@ -88,7 +84,7 @@ final class ReplayTransitions {
     }
   }
 
-  void completeJob(StateCommand.CompleteJob command) throws IOException {
+  void completeJob(StateCommand.CompleteJob command) {
     Job job = jobs.findJob(command.jobId()).orElse(null);
     if (job == null) {
       return;
@@ -100,59 +96,56 @@ final class ReplayTransitions {
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
     signatures.recordVerdict(history, job.witness(), command.verdict(), command.at());
-    if (command.verdict() instanceof Verdict.Confirmed confirmed) {
-      history.attachReport(addProof(job, confirmed.proof(), command));
-      for (Job queued : jobs.listGroupJobs(history.getId())) {
-        if (history.isProven(queued.witness(), reports)) {
-          cancelJob(queued);
-        }
+  }
+
+  void confirmJob(StateCommand.ConfirmJob command) {
+    Job job = jobs.findJob(command.jobId()).orElse(null);
+    if (job == null) {
+      return;
+    }
+    jobs.completeJob(job);
+    if (job.priority() == Priority.RERUN) {
+      reports.findReport(job.groupId()).orElseThrow().recordRerun(command);
+      return;
+    }
+    SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
+    signatures.recordProof(history, job.witness(), command.at());
+    history.attachReport(addProof(job, command));
+    for (Job queued : jobs.listGroupJobs(history.getId())) {
+      if (history.isProven(queued.witness(), reports)) {
+        jobs.removeJob(queued);
       }
-    } else {
-      blobs.deleteBlobs(job.id());
     }
   }
 
-  private Report addProof(Job job, Proof proof, StateCommand.CompleteJob command)
-      throws IOException {
-    Report.ProofSummary summary = Report.ProofSummary.of(job, proof, command.at());
-    blobs.writeBlob(BlobStore.Kind.PROOF, job.id(), CompressedJson.encodeValue(proof));
-    Map<String, Long> previousBlobIds = new LinkedHashMap<>();
+  private Report addProof(Job job, StateCommand.ConfirmJob command) {
+    Report.ProofSummary summary = Report.ProofSummary.of(job, command.proof(), command.at());
+    Map<String, Report.ProofSummary> previousProofs = new LinkedHashMap<>();
     reports
         .listRelatedReports(summary)
-        .forEach(related -> previousBlobIds.put(related.getId(), related.getProof().blobId()));
+        .forEach(related -> previousProofs.put(related.getId(), related.getProof()));
     Report report = reports.mergeReports(summary);
     report.addProof(summary, command.buildFingerprints());
-    long shownBlobId = report.getProof().blobId();
-    if (job.id() != shownBlobId) {
-      blobs.deleteBlobs(job.id());
-    }
-    for (Map.Entry<String, Long> previous : previousBlobIds.entrySet()) {
-      if (previous.getValue() != shownBlobId) {
-        blobs.deleteBlobs(previous.getValue());
-        // The verdict on a replaced proof must not decide whether the new one is fixed.
-        jobs.listGroupJobs(previous.getKey()).forEach(jobs::removeJob);
-      }
-    }
+    previousProofs.forEach(
+        (reportId, previous) -> {
+          if (!previous.equals(report.getProof())) {
+            // The verdict on a replaced proof must not decide whether the new one is fixed.
+            jobs.listGroupJobs(reportId).forEach(jobs::removeJob);
+          }
+        });
     return report;
   }
 
   /** A fix may be partial, so the signatures of a fixed report become new again. */
-  private void completeRerun(Report report, StateCommand.CompleteJob command) throws IOException {
+  private void completeRerun(Report report, StateCommand.CompleteJob command) {
     report.recordRerun(command);
     if (report.isFixed()) {
       for (SignatureHistory history : List.copyOf(signatures.listHistories())) {
         if (history.findReport(reports).filter(report::equals).isPresent()) {
-          for (Job queued : jobs.listGroupJobs(history.getId())) {
-            cancelJob(queued);
-          }
+          jobs.listGroupJobs(history.getId()).forEach(jobs::removeJob);
           signatures.removeSignature(history);
         }
       }
     }
-  }
-
-  private void cancelJob(Job job) throws IOException {
-    jobs.removeJob(job);
-    blobs.deleteBlobs(job.id());
   }
 }

@@ -2,11 +2,11 @@ package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
@@ -39,17 +39,24 @@ public final class Report {
   private String rerunNote = "";
   private String lateEvidence = "";
 
-  /** The part of the shown proof that stays on the heap. {@code blobId} names the rest. */
+  /** The part of the shown proof that stays on the heap. Two blobs hold the rest. */
   public record ProofSummary(
-      long blobId,
+      BlobId candidate,
+      BlobId proof,
       Witness witness,
       Diagnosis diagnosis,
       Evidence evidence,
       List<String> services,
       Instant provenAt) {
-    static ProofSummary of(Job job, Proof proof, Instant at) {
+    static ProofSummary of(Job job, StoredProof proof, Instant at) {
       return new ProofSummary(
-          job.id(), job.witness(), proof.diagnosis(), proof.evidence(), proof.listServices(), at);
+          job.candidate(),
+          proof.id(),
+          job.witness(),
+          proof.diagnosis(),
+          proof.evidence(),
+          proof.services(),
+          at);
     }
   }
 
@@ -140,12 +147,15 @@ public final class Report {
     other.contestedKeys.forEach(this::addContestedKey);
   }
 
+  void recordRerun(StateCommand.ConfirmJob rerun) {
+    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
+    markReproduced(rerun.at());
+  }
+
   void recordRerun(StateCommand.CompleteJob rerun) {
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
-    if (verdict instanceof Verdict.Confirmed) {
-      markReproduced(rerun.at());
-    } else if (verdict instanceof Verdict.Inconclusive) {
+    if (verdict instanceof Verdict.Inconclusive) {
       rerunNote =
           "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
     } else {

@@ -168,6 +168,12 @@ public final class SignatureHistory {
     }
   }
 
+  void recordProof(Witness witness, Instant at) {
+    ClassHistory history = getClassHistory(witness);
+    classes.remove(history);
+    classes.add(history.withReplay(at.toEpochMilli(), /* undecided= */ false));
+  }
+
   void recordVerdict(Witness witness, Verdict verdict, Instant at) {
     ClassHistory history = getClassHistory(witness);
     classes.remove(history);

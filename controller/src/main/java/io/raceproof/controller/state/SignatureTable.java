@@ -85,6 +85,12 @@ public final class SignatureTable {
     return history;
   }
 
+  void recordProof(SignatureHistory history, Witness witness, Instant at) {
+    totalClassCount -= history.countTestedClasses();
+    history.recordProof(witness, at);
+    totalClassCount += history.countTestedClasses();
+  }
+
   void recordVerdict(SignatureHistory history, Witness witness, Verdict verdict, Instant at) {
     totalClassCount -= history.countTestedClasses();
     history.recordVerdict(witness, verdict, at);

@@ -2,12 +2,12 @@ package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.ServicePatterns;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.ConflictSummary;
@@ -37,6 +37,7 @@ import java.util.Set;
   @JsonSubTypes.Type(value = StateCommand.EnqueueCandidate.class, name = "enqueue_candidate"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueReruns.class, name = "enqueue_reruns"),
   @JsonSubTypes.Type(value = StateCommand.CompleteJob.class, name = "complete_job"),
+  @JsonSubTypes.Type(value = StateCommand.ConfirmJob.class, name = "confirm_job"),
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
@@ -72,14 +73,20 @@ public sealed interface StateCommand {
   record MarkIncomplete(Witness witness, ConflictSummary conflict, String reason, Instant at)
       implements StateCommand {}
 
-  record EnqueueCandidate(
-      Witness witness, ConflictSummary conflict, Bytes compressedCandidate, Instant at)
+  record EnqueueCandidate(Witness witness, ConflictSummary conflict, BlobId candidate, Instant at)
       implements StateCommand {}
 
   record EnqueueReruns(List<String> reportIds, Instant at) implements StateCommand {}
 
-  /** {@code buildFingerprints} identifies the builds, by service, that produced {@code verdict}. */
+  /**
+   * Ends a job without a proof. {@code buildFingerprints} identifies the builds, by service, that
+   * produced {@code verdict}.
+   */
   record CompleteJob(long jobId, Verdict verdict, Map<String, Long> buildFingerprints, Instant at)
+      implements StateCommand {}
+
+  /** Ends a job whose replay reproduced a harm. */
+  record ConfirmJob(long jobId, StoredProof proof, Map<String, Long> buildFingerprints, Instant at)
       implements StateCommand {}
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}

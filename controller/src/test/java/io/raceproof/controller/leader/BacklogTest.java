@@ -13,7 +13,6 @@ import io.raceproof.protocol.status.ReplayQueueStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** More anomalous classes than the replay queue holds. */
 class BacklogTest {
@@ -38,8 +36,8 @@ class BacklogTest {
   private CandidateSink sink;
 
   @BeforeEach
-  void startLeader(@TempDir Path directory) throws IOException {
-    leader = new TestLeader(directory);
+  void startLeader() throws IOException {
+    leader = new TestLeader();
     sink = leader.getService(CandidateSink.class);
   }
 
@@ -129,12 +127,15 @@ class BacklogTest {
     ExecutorService collectors = Executors.newCachedThreadPool();
     try {
       CompletionService<OfferDecision> replies = new ExecutorCompletionService<>(collectors);
-      synchronized (leader.state) {
+      leader.state.getLock().lock();
+      try {
         for (WitnessOffer offer : offers.subList(0, 2)) {
           var unused = replies.submit(() -> leader.offerWitness(offer.witness()));
         }
         assertThatThrownBy(replies.poll(1, TimeUnit.MINUTES)::get)
             .hasMessageContaining("the leader is overloaded");
+      } finally {
+        leader.state.getLock().unlock();
       }
       assertThat(replies.take().get().accepted()).isTrue();
     } finally {

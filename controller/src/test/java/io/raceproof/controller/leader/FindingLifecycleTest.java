@@ -19,21 +19,19 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class FindingLifecycleTest {
   private TestLeader leader;
 
   @BeforeEach
-  void startLeader(@TempDir Path directory) throws IOException {
-    leader = new TestLeader(directory);
+  void startLeader() throws IOException {
+    leader = new TestLeader();
     leader.reportWorker(TestLeader.WORKER, 1);
   }
 
@@ -55,8 +53,8 @@ class FindingLifecycleTest {
   }
 
   @Test
-  void idDependsOnlyOnTheRootCause(@TempDir Path otherDirectory) throws IOException {
-    TestLeader other = new TestLeader(otherDirectory);
+  void idDependsOnlyOnTheRootCause() throws IOException {
+    TestLeader other = new TestLeader();
     leader.replayWitness(createAnomaly(1), createConfirmed("a", "b"));
     other.replayWitness(createAnomaly(2), createConfirmed("b", "a"));
 

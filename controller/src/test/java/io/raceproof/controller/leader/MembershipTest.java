@@ -22,14 +22,12 @@ import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class MembershipTest {
   private static final Member FIRST = createCollector("first", 11);
@@ -39,8 +37,8 @@ class MembershipTest {
   private TestLeader leader;
 
   @BeforeEach
-  void startLeader(@TempDir Path directory) throws IOException {
-    leader = new TestLeader(directory);
+  void startLeader() throws IOException {
+    leader = new TestLeader();
     sendStatus(FIRST, List.of());
     sendStatus(SECOND, List.of());
   }

@@ -15,20 +15,18 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class ReplaySchedulingTest {
   private TestLeader leader;
 
   @BeforeEach
-  void startLeader(@TempDir Path directory) throws IOException {
-    leader = new TestLeader(directory);
+  void startLeader() throws IOException {
+    leader = new TestLeader();
     leader.reportWorker(TestLeader.WORKER, 1);
   }
 

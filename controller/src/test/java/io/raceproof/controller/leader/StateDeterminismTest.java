@@ -3,8 +3,8 @@ package io.raceproof.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.controller.state.Priority;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Verdict;
@@ -14,11 +14,9 @@ import io.raceproof.protocol.witness.Witness;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,45 +24,38 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StateDeterminismTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void snapshotPlusLogSuffixEqualsTheLeader(long seed, @TempDir Path directory) throws IOException {
+  void snapshotPlusLogSuffixEqualsTheLeader(long seed) throws IOException {
     Random random = new Random(seed);
-    TestLeader leader = new TestLeader(directory.resolve("leader"));
+    TestLeader leader = new TestLeader();
     for (int step = 0; step < 600; step++) {
       runRandomStep(leader, random);
     }
 
-    ControllerState replica = new ControllerState(directory.resolve("replica"));
-    replica.resetState();
+    ControllerState replica = new ControllerState(new InMemoryBlobStore());
     for (byte[] command : leader.log) {
       replica.applyCommand(command);
       if (random.nextInt(30) == 0) {
         byte[] snapshot = writeSnapshot(replica);
-        replica = new ControllerState(directory.resolve("replica"));
+        replica = new ControllerState(new InMemoryBlobStore());
         replica.readSnapshot(new ByteArrayInputStream(snapshot));
       }
     }
 
     assertThat(writeSnapshot(replica)).isEqualTo(writeSnapshot(leader.state));
-    int reportCount = replica.getReports().listReports().size();
-    long candidateJobCount =
-        replica.getJobs().listJobs().stream()
-            .filter(job -> job.priority() != Priority.RERUN)
-            .count();
-    assertThat(directory.resolve("replica/proof").toFile().list())
-        .isNotEmpty()
-        .hasSize(reportCount);
-    assertThat(directory.resolve("replica/candidate").toFile().list())
-        .hasSize(reportCount + (int) candidateJobCount);
+    assertThat(replica.getReports().listReports()).isNotEmpty();
+    for (BlobId id : replica.listBlobIds()) {
+      assertThat(leader.blobs.readBlob(id)).hasSize(id.byteCount());
+    }
   }
 
   @Test
-  void unknownFormatVersionStopsTheReplica(@TempDir Path directory) {
-    ControllerState state = new ControllerState(directory);
+  void unknownFormatVersionStopsTheReplica() {
+    ControllerState state = new ControllerState(new InMemoryBlobStore());
 
-    assertThatThrownBy(() -> state.applyCommand(new byte[] {2, '{', '}'}))
-        .hasMessageContaining("format version 2");
-    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {2})))
-        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> state.applyCommand(new byte[] {3, '{', '}'}))
+        .hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {3})))
+        .hasMessageContaining("format version 3");
   }
 
   private static void runRandomStep(TestLeader leader, Random random) throws IOException {

@@ -24,7 +24,6 @@ import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,20 +37,19 @@ final class TestLeader implements Consensus {
   static final String WORKER = "worker";
 
   final List<byte[]> log = new ArrayList<>();
-  final ControllerState state;
+  final InMemoryBlobStore blobs = new InMemoryBlobStore();
+  final ControllerState state = new ControllerState(blobs);
   Instant now = Instant.parse("2027-01-08T00:00:00Z");
   Configuration configuration = Configuration.EMPTY;
   private LeaderServices services;
 
-  TestLeader(Path directory) throws IOException {
-    state = new ControllerState(directory);
-    state.resetState();
+  TestLeader() {
     startTerm();
   }
 
   /** Discards everything that is not replicated. */
   void startTerm() {
-    services = new LeaderServices(this, state, () -> configuration, () -> now);
+    services = new LeaderServices(this, state, blobs, () -> configuration, () -> now);
   }
 
   <T> T getService(Class<T> type) {
@@ -125,6 +123,8 @@ final class TestLeader implements Consensus {
   public void submitCommand(byte[] command) throws IOException {
     log.add(command);
     state.applyCommand(command);
+    // Immediate deletion exposes a blob that the state needs and does not list.
+    blobs.retainBlobs(state.listBlobIds());
   }
 
   @Override

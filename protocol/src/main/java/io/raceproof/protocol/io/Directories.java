@@ -20,7 +20,7 @@ public final class Directories {
    * meanwhile.
    */
   public static void forceTree(Path root) throws IOException {
-    try (FileChannel channel = FileChannel.open(root)) {
+    try {
       if (Files.isDirectory(root)) {
         try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
           for (Path child : children) {
@@ -28,9 +28,16 @@ public final class Directories {
           }
         }
       }
-      channel.force(true);
+      forcePath(root);
     } catch (NoSuchFileException deleted) {
       // Nothing is left to force.
+    }
+  }
+
+  /** Forces one file, or one directory's entries, to disk. */
+  public static void forcePath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
     }
   }
 

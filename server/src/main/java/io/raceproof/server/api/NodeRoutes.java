@@ -67,7 +67,7 @@ final class NodeRoutes {
 
   private void sendReadiness(Context context) throws IOException {
     Controller controller = backend.controller();
-    if (controller != null && !controller.getRaftNode().getStatus().recovered()) {
+    if (controller != null && !controller.isRecovered()) {
       throw new IOException("this controller has not caught up with the others");
     }
     if (!backend.readiness().getAsBoolean()) {
@@ -80,11 +80,7 @@ final class NodeRoutes {
     PeerMethod method =
         EnumNames.parseConstant(PeerMethod.class, "Raft method", context.pathParam("method"));
     context
-        .result(
-            backend
-                .requireController()
-                .getRaftNode()
-                .handlePeerRequest(method, context.bodyAsBytes()))
+        .result(backend.requireController().handlePeerRequest(method, context.bodyAsBytes()))
         .contentType("application/octet-stream");
   }
 

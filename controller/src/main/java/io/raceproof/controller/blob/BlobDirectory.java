@@ -1,0 +1,106 @@
+package io.raceproof.controller.blob;
+
+import io.raceproof.protocol.io.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** One controller's blobs, each in an fsynced file named {@code SHA256-LENGTH}. Thread-safe. */
+public final class BlobDirectory implements BlobStore {
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})-(\\d{1,9})");
+
+  private final Path directory;
+
+  /** For each stored blob, the consecutive scans since its last write that found no reference. */
+  private final Map<BlobId, Integer> unreferencedScanCounts = new HashMap<>();
+
+  public BlobDirectory(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    Directories.forcePath(directory.resolve(".."));
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.toList()) {
+        Matcher name = FILE_NAME.matcher(path.getFileName().toString());
+        if (name.matches()) {
+          unreferencedScanCounts.put(new BlobId(name.group(1), Integer.parseInt(name.group(2))), 0);
+        } else {
+          // An unfinished write, or a cache that state version 1 derived from its log.
+          Directories.deleteTree(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public BlobId storeBlob(byte[] content) throws IOException {
+    BlobId id = BlobId.of(content);
+    Path temporary = Files.createTempFile(directory, "", ".tmp");
+    try {
+      Files.write(temporary, content);
+      Directories.forcePath(temporary);
+      synchronized (this) {
+        Files.move(temporary, getPath(id), StandardCopyOption.ATOMIC_MOVE);
+        unreferencedScanCounts.put(id, 0);
+      }
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    Directories.forcePath(directory);
+    return id;
+  }
+
+  /**
+   * A missing or corrupt file causes {@link NoSuchFileException} and no longer counts as stored.
+   */
+  @Override
+  public byte[] readBlob(BlobId id) throws IOException {
+    try {
+      byte[] content = Files.readAllBytes(getPath(id));
+      if (!BlobId.of(content).equals(id)) {
+        Files.delete(getPath(id));
+        throw new NoSuchFileException(getPath(id).toString(), null, "checksum mismatch");
+      }
+      return content;
+    } catch (NoSuchFileException e) {
+      synchronized (this) {
+        unreferencedScanCounts.remove(id);
+      }
+      throw e;
+    }
+  }
+
+  synchronized boolean containsBlob(BlobId id) {
+    return unreferencedScanCounts.containsKey(id);
+  }
+
+  /**
+   * Counts one scan, and returns the blobs that were unreferenced in {@code minScanCount} scans.
+   */
+  synchronized List<BlobId> scanUnreferenced(Set<BlobId> referenced, int minScanCount) {
+    unreferencedScanCounts.replaceAll((id, count) -> referenced.contains(id) ? 0 : count + 1);
+    return unreferencedScanCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() >= minScanCount)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Deletes a blob unless it was written again since the last scan. */
+  synchronized void deleteUnreferenced(BlobId id) throws IOException {
+    if (unreferencedScanCounts.getOrDefault(id, 0) > 0) {
+      Files.deleteIfExists(getPath(id));
+      unreferencedScanCounts.remove(id);
+    }
+  }
+
+  private Path getPath(BlobId id) {
+    return directory.resolve(id.sha256() + "-" + id.byteCount());
+  }
+}

@@ -1,0 +1,72 @@
+package io.raceproof.controller.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.json.Json;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Rewrites the JSON of version 1 commands and snapshots in the current format. */
+final class StateMigration {
+  private final BlobStore blobs;
+
+  StateMigration(BlobStore blobs) {
+    this.blobs = blobs;
+  }
+
+  byte[] upgradeCommand(byte[] json) throws IOException {
+    ObjectNode command = Json.decodeValue(json, ObjectNode.class);
+    if (command.has("compressed_candidate")) {
+      command.putPOJO(
+          "candidate", blobs.storeBlob(command.remove("compressed_candidate").binaryValue()));
+    }
+    if (command.path("verdict").has("proof")) {
+      JsonNode proof = command.remove("verdict").get("proof");
+      command.put("command", "confirm_job");
+      command.putPOJO(
+          "proof",
+          StoredProof.of(
+              blobs.storeBlob(CompressedJson.encodeValue(proof)),
+              Json.MAPPER.treeToValue(proof, Proof.class)));
+    }
+    return Json.encodeValue(command);
+  }
+
+  /** {@code blobSection} is the rest of the snapshot: its candidates, then its proofs. */
+  byte[] upgradeSnapshot(byte[] json, DataInputStream blobSection) throws IOException {
+    ObjectNode tables = Json.decodeValue(json, ObjectNode.class);
+    Map<Long, BlobId> candidates = storeBlobs(blobSection);
+    Map<Long, BlobId> proofs = storeBlobs(blobSection);
+    JsonNode reports = tables.at("/reports/reports");
+    for (JsonNode report : reports) {
+      ObjectNode summary = (ObjectNode) report.get("proof");
+      long jobId = summary.remove("blob_id").asLong();
+      summary.putPOJO("candidate", candidates.get(jobId)).putPOJO("proof", proofs.get(jobId));
+    }
+    for (JsonNode job : tables.at("/jobs/jobs")) {
+      JsonNode rerunReport = reports.get(job.get("group_id").asText());
+      ((ObjectNode) job)
+          .putPOJO(
+              "candidate",
+              rerunReport == null
+                  ? candidates.get(job.get("id").asLong())
+                  : rerunReport.at("/proof/candidate"));
+    }
+    return Json.encodeValue(tables);
+  }
+
+  /** Reads a count, then each blob's job id, length and content. */
+  private Map<Long, BlobId> storeBlobs(DataInputStream input) throws IOException {
+    Map<Long, BlobId> idsByJob = new HashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      idsByJob.put(input.readLong(), blobs.storeBlob(input.readNBytes(input.readInt())));
+    }
+    return idsByJob;
+  }
+}

@@ -1,0 +1,159 @@
+package io.raceproof.controller.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raceproof.controller.raft.LogPosition;
+import io.raceproof.controller.raft.NoLeaderException;
+import io.raceproof.controller.raft.PeerMethod;
+import io.raceproof.controller.raft.Voter;
+import io.raceproof.controller.raft.VoterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three stores on real directories. Voter {@code a} leads. */
+class ReplicatedBlobStoreTest {
+  private static final byte[] CONTENT = {1, 2, 3};
+  private static final BlobId ID = BlobId.of(CONTENT);
+  private static final List<Voter> VOTERS =
+      Stream.of("a", "b", "c").map(id -> new Voter(id, id)).toList();
+
+  private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+  private final CountDownLatch testEnded = new CountDownLatch(1);
+  private volatile String stalledId = "";
+  @TempDir private Path directory;
+
+  private final class Replica implements ReplicatedBlobStore.Group {
+    final String id;
+    final Set<BlobId> references = ConcurrentHashMap.newKeySet();
+    final BlobDirectory local;
+    final ReplicatedBlobStore store;
+
+    Replica(String id) throws IOException {
+      this.id = id;
+      local = new BlobDirectory(directory.resolve(id));
+      store =
+          new ReplicatedBlobStore(
+              local,
+              this,
+              (address, method, request, timeout) -> sendRequest(address, method, request));
+      replicas.put(id, this);
+    }
+
+    void runScans(int scanCount) throws IOException {
+      for (int scan = 0; scan < scanCount; scan++) {
+        store.runMaintenance();
+      }
+    }
+
+    @Override
+    public VoterStatus getStatus() {
+      return new VoterStatus(id, true, id.equals("a"), 1, new LogPosition(1, 1), VOTERS);
+    }
+
+    @Override
+    public Set<BlobId> listReferences() {
+      return references;
+    }
+
+    @Override
+    public void awaitReadIndex() throws IOException {
+      if (!id.equals("a")) {
+        throw new NoLeaderException(id + " is not the leader");
+      }
+    }
+  }
+
+  @AfterEach
+  void closeStores() {
+    testEnded.countDown();
+    replicas.values().forEach(replica -> replica.store.close());
+  }
+
+  @Test
+  void writeFailsWithoutAMajority() throws IOException {
+    Replica leader = new Replica("a");
+
+    assertThatThrownBy(() -> leader.store.storeBlob(CONTENT)).hasMessageContaining("needs 2 of 3");
+  }
+
+  @Test
+  void stalledVoterDelaysNoWriteAndReadsFromItsPeers() throws IOException {
+    Replica leader = new Replica("a");
+    Replica follower = new Replica("b");
+    Replica stalled = new Replica("c");
+    stalledId = "c";
+
+    assertThat(leader.store.storeBlob(CONTENT)).isEqualTo(ID);
+
+    replicas.remove("a");
+    assertThat(follower.local.containsBlob(ID)).isTrue();
+    assertThat(stalled.local.containsBlob(ID)).isFalse();
+    assertThat(stalled.store.readBlob(ID)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void emptyDiskAndCorruptFileAreRepaired() throws IOException {
+    new Replica("a").local.storeBlob(CONTENT);
+    Replica follower = new Replica("b");
+    follower.references.add(ID);
+    assertThat(follower.store.isRecovered()).isFalse();
+    follower.runScans(1);
+    assertThat(follower.store.isRecovered()).isTrue();
+    assertThat(follower.local.readBlob(ID)).isEqualTo(CONTENT);
+
+    Files.write(directory.resolve("b/" + ID.sha256() + "-3"), new byte[] {1, 2, 4});
+    assertThat(follower.store.readBlob(ID)).isEqualTo(CONTENT);
+    follower.runScans(1);
+    assertThat(follower.local.readBlob(ID)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void followerDeletesOnlyWhatTheLeaderNoLongerRefersTo() throws IOException {
+    Replica leader = new Replica("a");
+    Replica follower = new Replica("b");
+    follower.local.storeBlob(CONTENT);
+    leader.references.add(ID);
+    follower.runScans(2 * ReplicatedBlobStore.SCANS_BEFORE_DELETION);
+    assertThat(follower.local.readBlob(ID)).isEqualTo(CONTENT);
+
+    leader.references.clear();
+    follower.runScans(1);
+    assertThat(directory.resolve("b")).isEmptyDirectory();
+  }
+
+  @Test
+  void repeatedWriteRestartsTheGracePeriod() throws IOException {
+    Replica leader = new Replica("a");
+    for (int write = 0; write < 2; write++) {
+      leader.local.storeBlob(CONTENT);
+      leader.runScans(ReplicatedBlobStore.SCANS_BEFORE_DELETION - 1);
+      assertThat(leader.local.readBlob(ID)).isEqualTo(CONTENT);
+    }
+    leader.runScans(1);
+    assertThat(directory.resolve("a")).isEmptyDirectory();
+  }
+
+  private byte[] sendRequest(String address, PeerMethod method, byte[] request) throws IOException {
+    if (address.equals(stalledId)) {
+      try {
+        testEnded.await();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    } else if (replicas.containsKey(address)) {
+      return replicas.get(address).store.handleRequest(method, request);
+    }
+    throw new IOException(address + " did not answer");
+  }
+}

@@ -1,0 +1,32 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Blobs without a disk or peers. */
+final class InMemoryBlobStore implements BlobStore {
+  private final Map<BlobId, byte[]> contents = new ConcurrentHashMap<>();
+
+  @Override
+  public BlobId storeBlob(byte[] content) {
+    BlobId id = BlobId.of(content);
+    contents.put(id, content);
+    return id;
+  }
+
+  @Override
+  public byte[] readBlob(BlobId id) throws IOException {
+    return Optional.ofNullable(contents.get(id))
+        .orElseThrow(() -> new NoSuchFileException(id.sha256()));
+  }
+
+  void retainBlobs(Set<BlobId> ids) {
+    contents.keySet().retainAll(ids);
+  }
+}
