@@ -56,10 +56,10 @@ final class AuditCommand implements Callable<Integer> {
       for (AuditedFlow flow : flows) {
         Harm harm = flow.firstHarm();
         System.out.printf(
-            "%2d  %-30s %-4s %6d trials %4d harms  %s%n",
+            "%2d  %-40s %-12s %6d trials %4d harms  %s%n",
             flow.row(),
             flow.flow(),
-            flow.bug() ? "bug" : "safe",
+            flow.expectation(),
             flow.counts().completed(),
             flow.counts().harms(),
             harm == null ? "" : harm.description());

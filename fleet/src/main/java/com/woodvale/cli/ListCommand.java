@@ -5,16 +5,21 @@ import com.woodvale.scenario.Variants;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
-@Command(name = "list", description = "List every bug and twin with its row.")
+@Command(name = "list", description = "List every flow with its row and expected verdict.")
 final class ListCommand implements Runnable {
   @Override
   public void run() {
     for (Variant variant : Stream.concat(Variants.ALL.stream(), Variants.SQL.stream()).toList()) {
       System.out.printf(
-          "%2d  %-30s %s%n",
-          variant.scenario().row(),
-          variant.name(),
-          variant.isBug() ? "bug, fixed by " + variant.fixName() : "twin");
+          "%2d  %-40s %-12s %s%n",
+          variant.scenario().row(), variant.name(), variant.expectation(), describeKind(variant));
     }
+  }
+
+  private static String describeKind(Variant variant) {
+    if (variant.isBug()) {
+      return "bug, fixed by " + variant.fixName();
+    }
+    return variant.expectation().isRace() ? "accepted race" : "twin";
   }
 }

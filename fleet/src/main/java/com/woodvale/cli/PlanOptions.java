@@ -4,6 +4,7 @@ import com.woodvale.harness.FreePorts;
 import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.HostList;
 import com.woodvale.plan.Topology;
+import com.woodvale.scenario.Variants;
 import com.woodvale.sql.SqlEngine;
 import com.woodvale.sql.SqlLibrary;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ final class PlanOptions {
       names = "--rows",
       split = ",",
       paramLabel = "ROW",
-      description = "Run these rows. Row 0 is checkouts only. Default: all.")
+      description = "Run these rows. Row 0 is checkouts only. Default: those below 60.")
   List<Integer> rows = new ArrayList<>();
 
   @Option(
@@ -81,6 +82,9 @@ final class PlanOptions {
       paramLabel = "NAME",
       description = "Run these scenarios or scenario/variant names; see the list command.")
   List<String> flows = new ArrayList<>();
+
+  @Option(names = "--corpus", description = "Run every row, including those from 60 on.")
+  boolean runsCorpus;
 
   @Option(
       names = "--bug-copies",
@@ -151,7 +155,7 @@ final class PlanOptions {
             Objects.requireNonNullElse(gatewayCount, Math.max(1, hostCount / 20)));
     var selection =
         new FleetSpec.Selection(
-            rows,
+            runsCorpus ? listAllRows() : rows,
             isDemo && flows.isEmpty() ? DEMO_FLOWS : flows,
             bugCopyCount - 1,
             twinCopyCount,
@@ -166,5 +170,10 @@ final class PlanOptions {
                 : FreePorts.findRange(size.countListeners() + extraPortCount);
     return new Topology(
         new FleetSpec(FleetSpec.FORMAT_VERSION, seed, size, selection, hosts, firstPort));
+  }
+
+  private List<Integer> listAllRows() {
+    return (sqlEngine == null ? Variants.ALL : Variants.SQL)
+        .stream().map(variant -> variant.scenario().row()).distinct().toList();
   }
 }

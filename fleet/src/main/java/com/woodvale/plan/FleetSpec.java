@@ -78,11 +78,11 @@ public record FleetSpec(
       requireInRange("--twin-copies", twinCopyCount, 0, 6);
       List<Variant> variants = listVariants(sql);
       for (int row : rows) {
-        requireInRange(
-            "--rows",
-            row,
-            variants.get(0).scenario().row(),
-            variants.get(variants.size() - 1).scenario().row());
+        if (variants.stream().noneMatch(variant -> variant.scenario().row() == row)) {
+          throw new IllegalArgumentException(
+              "--rows names row %d, which has no flow %s --sql; see bin/fleet list"
+                  .formatted(row, sql == null ? "without" : "with"));
+        }
       }
       for (String flow : flows) {
         if (variants.stream().noneMatch(variant -> hasName(variant, flow))) {

@@ -64,6 +64,11 @@ public final class Shop {
     return gateway;
   }
 
+  /** Returns the name that a hash field has in this flow. */
+  public String getFieldName(String name) {
+    return traits.naming().rename(name);
+  }
+
   public String formatId(long id) {
     return traits.idFormat().formatId(id);
   }

@@ -89,15 +89,20 @@ final class CopyScenarios {
             "compare-and-set", serve(FRONT, "add", OrderLines::addAmountThenMirrorInTransaction)));
   }
 
-  private static void updateDuringFill(Trial trial) {
+  static void updateDuringFill(Trial trial) {
+    expectFreshCache(trial, raceFillWithUpdate(trial));
+  }
+
+  /** Returns the new price. */
+  static long raceFillWithUpdate(Trial trial) {
     long price = createPrice(trial, BACK);
     trial.raceCalls(
         new Call(FRONT, "read", trial.buildRequest()),
         new Call(BACK, "update", trial.buildRequest().with("amount", price + 100)));
-    expectFreshCache(trial, price + 100);
+    return price + 100;
   }
 
-  private static void fillThreeTimes(Trial trial) {
+  static void fillThreeTimes(Trial trial) {
     trial.openGatewayAccount();
     long price = createPrice(trial, BACK);
     trial.raceRequests(
@@ -112,13 +117,21 @@ final class CopyScenarios {
     }
   }
 
-  private static void updatePriceTwice(Trial trial) {
+  static void updatePriceTwice(Trial trial) {
+    racePriceUpdates(trial);
+    expectFreshListing(trial);
+  }
+
+  static void racePriceUpdates(Trial trial) {
     long price = createPrice(trial, FRONT);
     trial.raceRequests(
         FRONT,
         "update",
         trial.buildSlowRequest(SLOW_MILLIS).with("amount", price + 100),
         trial.buildRequest().with("amount", price + 250));
+  }
+
+  static void expectFreshListing(Trial trial) {
     trial.expectEqual(
         "listed price",
         trial.readDocument("listing").getLong("amount"),

@@ -72,7 +72,7 @@ final class LimitScenarios {
         slots.defineTwin("semaphore", serve(FRONT, "book", Promotions::bookSlotWithSemaphore)));
   }
 
-  private static void sellOut(Trial trial) {
+  static void sellOut(Trial trial) {
     trial.call(BACK, "stock", trial.buildRequest().with("quantity", 3));
     raceTwoPairs(trial, "reserve");
     trial.expectEqual("stock", trial.readLong("stock"), 0);

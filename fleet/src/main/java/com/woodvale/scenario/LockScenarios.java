@@ -89,7 +89,7 @@ final class LockScenarios {
     return new Component[] {serve(FRONT, "debit", handler), serve(FRONT, "bill", handler)};
   }
 
-  private static void debitTwice(Trial trial, Role role, String secondOperation) {
+  static void debitTwice(Trial trial, Role role, String secondOperation) {
     trial.openGatewayAccount();
     long balance = openWallet(trial);
     long firstAmount = trial.drawAmount(20, 40);

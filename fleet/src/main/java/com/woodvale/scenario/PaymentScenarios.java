@@ -113,13 +113,13 @@ final class PaymentScenarios {
   }
 
   /** Returns the order's amount. */
-  private static long createOrder(Trial trial) {
+  static long createOrder(Trial trial) {
     return trial
         .call(BACK, "create", trial.buildRequest().with("amount", trial.drawAmount(500, 20_000)))
         .getLong("amount");
   }
 
-  private static void expectStatus(Trial trial, String expected) {
+  static void expectStatus(Trial trial, String expected) {
     trial.expectEqual("order status", trial.readDocument("order").getText("status"), expected);
   }
 }

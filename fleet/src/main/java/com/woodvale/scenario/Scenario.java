@@ -73,7 +73,8 @@ public record Scenario(
         fixName,
         List.copyOf(components),
         Variant.Placement.ANY,
-        fixName == null ? Expectation.CORRECT : Expectation.HIGH);
+        fixName == null ? Expectation.CORRECT : Expectation.HIGH,
+        1);
   }
 
   static Component serve(Role role, String operation, Handler handler) {

@@ -168,7 +168,7 @@ public final class SqlScenarios {
     trial.expectEqual("invoiced amount", trial.readDocument("invoice").getLong("amount"), amount);
   }
 
-  private static long createStock(Trial trial) {
+  static long createStock(Trial trial) {
     long quantity = trial.drawBalance(20, 900);
     trial.call(BACK, "stock", trial.buildRequest().with("quantity", quantity));
     return quantity;

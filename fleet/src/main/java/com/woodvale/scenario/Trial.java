@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,7 @@ public final class Trial {
   public static final int ID_STRIDE = 11;
 
   private static final int MAX_STAGGER_MILLIS = 20;
+  private static final int SLOW_REQUEST_MILLIS = 200;
 
   /** What all trials of a flow share. */
   public record Context(
@@ -134,12 +136,29 @@ public final class Trial {
     return buildRequest().with("attachment_kb", isContended ? millis : 0);
   }
 
+  Document buildSlowRequest() {
+    return buildSlowRequest(SLOW_REQUEST_MILLIS);
+  }
+
   Document call(Role role, String operation, Document request) {
     lastActionMillis = System.currentTimeMillis();
     return shop().services().call(role, operation, request);
   }
 
   record Call(Role role, String operation, Document request) {}
+
+  /**
+   * Races {@code count} customers, each in its own session, for {@code amount} on the FRONT
+   * service.
+   */
+  List<Document> raceCustomers(int count, String operation, long amount) {
+    return raceRequests(
+        Role.FRONT,
+        operation,
+        IntStream.rangeClosed(1, count)
+            .mapToObj(offset -> buildRequest().with("customer", id + offset).with("amount", amount))
+            .toArray(Document[]::new));
+  }
 
   List<Document> raceRequests(Role role, String operation, Document... requests) {
     return raceCalls(
@@ -191,6 +210,10 @@ public final class Trial {
     return callGateway(GatewayPaths.READ_ACCOUNT, 0).getLong("net_charges");
   }
 
+  long readPayoutCount() {
+    return callGateway(GatewayPaths.READ_ACCOUNT, 0).getLong("payouts");
+  }
+
   Document callGateway(String path, long amount) {
     return shop().gateway().post(path, Document.of("id", id).with("amount", amount));
   }
@@ -207,6 +230,13 @@ public final class Trial {
   void expectTrue(boolean condition, String harmDescription) {
     if (!condition) {
       context.harmListener().accept(new Harm(lastActionMillis, id, harmDescription));
+    }
+  }
+
+  /** Fails the trial unless an accepted race stayed within the bound that its owner relies on. */
+  void requireBound(boolean condition, String bound) {
+    if (!condition) {
+      throw new IllegalStateException("entity " + id + " violates the bound: " + bound);
     }
   }
 }

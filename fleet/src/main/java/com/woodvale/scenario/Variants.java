@@ -19,13 +19,26 @@ public final class Variants {
               LockScenarios.defineVariants(),
               CopyScenarios.defineVariants(),
               MessageScenarios.defineVariants(),
-              BranchScenarios.defineVariants())
+              BranchScenarios.defineVariants(),
+              ExclusionScenarios.defineVariants(),
+              StalenessScenarios.defineVariants(),
+              StatisticsScenarios.defineVariants(),
+              WorkflowScenarios.defineVariants(),
+              AmountScenarios.defineVariants(),
+              AllocationScenarios.defineVariants(),
+              CustomerScenarios.defineVariants())
           .flatMap(List::stream)
           .sorted(Comparator.comparingInt(variant -> variant.scenario().row()))
           .toList();
 
   /** The variants that run instead of {@link #ALL} in a fleet with a SQL database. */
-  public static final List<Variant> SQL = SqlScenarios.defineVariants();
+  public static final List<Variant> SQL =
+      Stream.of(
+              SqlScenarios.defineVariants(),
+              SqlCopyScenarios.defineVariants(),
+              SqlRecordScenarios.defineVariants())
+          .flatMap(List::stream)
+          .toList();
 
   private Variants() {}
 

@@ -85,6 +85,11 @@ public record FlowScore(
                   audit.expectation(),
                   hasTrueReport() ? "" : formatOtherFindings()));
     }
+    if (hasTrueReport() && trueReports.size() < audit.rootCauseCount()) {
+      errors.add(
+          "%s: %d reports for %d root causes"
+              .formatted(audit.formatName(), trueReports.size(), audit.rootCauseCount()));
+    }
     return errors;
   }
 

@@ -3,6 +3,7 @@ package com.woodvale.shop;
 import com.woodvale.platform.Shop;
 import com.woodvale.store.Key;
 import com.woodvale.util.Document;
+import java.time.Duration;
 import java.util.List;
 
 /** Adds items to carts and turns carts into orders. */
@@ -78,5 +79,14 @@ public final class Carts {
     shop.consultPeers(request);
     shop.saveDocument(shop.getKey("order", request), items);
     return Document.of("status", "ordered");
+  }
+
+  public static Document addToExpiringDocument(Shop shop, Document request) {
+    Key key = shop.getKey("cart", request);
+    Document cart = shop.loadDocument(key).with(request.getText("item"), 1);
+    shop.consultPeers(request);
+    shop.redis()
+        .execute("SETEX", key, Duration.ofDays(7).toSeconds(), shop.traits().encodeValue(cart));
+    return ADDED;
   }
 }

@@ -154,4 +154,16 @@ public final class Inventory {
             message.getText("customer"),
             isReserved ? "reserved" : "rejected");
   }
+
+  /** The first check only saves work; the script decides. */
+  public static Document reserveByScriptAfterCheck(Shop shop, Document request) {
+    return shop.redis().getLong(shop.getKey("stock", request)) < request.getLong("quantity")
+        ? SOLD_OUT
+        : reserveByScript(shop, request);
+  }
+
+  public static Document reserveAndShowStock(Shop shop, Document request) {
+    return reserveAfterCheck(shop, request)
+        .with("quantity", shop.redis().getLong(shop.getKey("stock", request)));
+  }
 }

@@ -3,7 +3,7 @@ package com.woodvale.shop;
 import com.woodvale.platform.Handler;
 import com.woodvale.util.Document;
 
-/** Read-only pages, each of which shows one key of an entity. */
+/** Read-only pages, each of which shows one key or query of an entity. */
 public final class Pages {
   private Pages() {}
 
@@ -36,5 +36,11 @@ public final class Pages {
       }
       return page;
     };
+  }
+
+  /** The only parameter of {@code sql} is the entity's id. */
+  public static Handler showRows(String sql) {
+    return (shop, request) ->
+        Document.of("rows", shop.repository().queryRows(sql, request.getId()).toString());
   }
 }

@@ -144,7 +144,7 @@ public final class Wallets {
     return lock;
   }
 
-  private static Document rewriteBalance(Shop shop, Document request) {
+  static Document rewriteBalance(Shop shop, Document request) {
     Key key = shop.getKey("balance", request);
     long balance = shop.redis().getLong(key);
     shop.processAttachment(request);

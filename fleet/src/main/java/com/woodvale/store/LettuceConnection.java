@@ -87,6 +87,11 @@ final class LettuceConnection implements RedisConnection {
     }
 
     @Override
+    public void set(double value) {
+      output.add(Double.toString(value));
+    }
+
+    @Override
     public void set(long integer) {
       output.add(Long.toString(integer));
     }

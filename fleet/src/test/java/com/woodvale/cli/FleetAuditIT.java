@@ -31,18 +31,28 @@ class FleetAuditIT {
   }
 
   @Test
-  void everyBugDoesHarmAndNoTwinDoes() throws Exception {
-    List<AuditedFlow> flows = runAudit();
+  void everyRaceDoesHarmAndNoTwinDoes() throws Exception {
+    List<AuditedFlow> flows = runAudit("--corpus");
     assertThat(flows)
         .filteredOn(flow -> flow.counts().harms() > 0)
         .extracting(AuditedFlow::flow)
         .containsExactlyElementsOf(
-            Variants.ALL.stream().filter(Variant::isBug).map(Variant::name).toList());
+            Variants.ALL.stream()
+                .filter(variant -> variant.expectation().isRace())
+                .map(Variant::name)
+                .toList());
+  }
+
+  @Test
+  void everySqlRaceOfTheCorpusDoesHarmAndNoTwinDoes() throws Exception {
+    assertThat(runAudit("--sql=postgresql", "--rows=80,81,82,83,84,85"))
+        .isNotEmpty()
+        .allMatch(flow -> flow.expectation().isRace() == (flow.counts().harms() > 0));
   }
 
   @Test
   void fixedBuildDoesNoHarm() throws Exception {
-    assertThat(runAudit("--fixed", "--twin-copies=0", "--plain"))
+    assertThat(runAudit("--fixed", "--corpus", "--twin-copies=0", "--plain"))
         .isNotEmpty()
         .allMatch(flow -> flow.counts().harms() == 0);
   }

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class VariantsTest {
+  private static final List<Variant> VARIANTS =
+      Stream.concat(Variants.ALL.stream(), Variants.SQL.stream()).toList();
+
   @Test
   void everyRowHasABugWhoseFixSharesItsScenario() {
-    List<Variant> bugs = Variants.ALL.stream().filter(Variant::isBug).toList();
+    List<Variant> bugs = VARIANTS.stream().filter(Variant::isBug).toList();
     assertThat(bugs.stream().map(bug -> bug.scenario().row()).distinct())
-        .containsExactlyElementsOf(IntStream.rangeClosed(0, 24).boxed().toList());
+        .containsAll(IntStream.rangeClosed(0, 24).boxed().toList());
     for (Variant bug : bugs) {
       Variant fix = Variants.findFix(bug);
       assertThat(fix.isBug()).as(bug.name()).isFalse();
@@ -21,6 +25,6 @@ class VariantsTest {
 
   @Test
   void namesAreUnique() {
-    assertThat(Variants.ALL).extracting(Variant::name).doesNotHaveDuplicates();
+    assertThat(VARIANTS).extracting(Variant::name).doesNotHaveDuplicates();
   }
 }

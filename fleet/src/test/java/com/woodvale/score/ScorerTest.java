@@ -158,6 +158,7 @@ class ScorerTest {
         namespace,
         expectation.isBug(),
         expectation,
+        1,
         Traits.PLAIN,
         new FlowAudit.Counts(5, 0, 0, harm == null ? 0 : 1),
         harm,
