@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-controller</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
       <artifactId>raceproof-emitter</artifactId>
       <scope>test</scope>
     </dependency>

@@ -48,7 +48,7 @@ class CollectorTest {
   @TempDir Path directory;
   private final List<Candidate> candidates = new CopyOnWriteArrayList<>();
   private final InMemoryController controller =
-      new InMemoryController(() -> System.nanoTime() / 1000, candidates::add);
+      new InMemoryController(() -> System.currentTimeMillis() * 1000, candidates::add);
   private final List<Collector> collectors = new ArrayList<>();
 
   @AfterEach

@@ -1,25 +1,36 @@
 package io.raceproof.collector.simulation;
 
+import io.raceproof.controller.leader.LeaderServices;
+import io.raceproof.controller.raft.Consensus;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.CollectorStatus;
-import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.HeartbeatReply;
-import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.RosterEntry;
-import io.raceproof.protocol.cluster.ServicePatterns;
+import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,25 +40,18 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The controller's side of {@link CollectorRegistry} and {@link CandidateSink}, without Raft. It
- * accepts every offer by default. Thread-safe.
+ * The real leader and replicated state, without Raft. Only the admission of candidates is a model,
+ * which accepts every offer by default. Thread-safe.
  */
-public final class InMemoryController implements CollectorRegistry, CandidateSink {
-  private static final long EXPIRY_MICROS = 3_000_000;
+public final class InMemoryController implements CollectorRegistry, CandidateSink, Consensus {
   private static final long SLOW_ACCEPT_MICROS = 1_800_000;
 
   private final LongSupplier clockMicros;
   private final Consumer<Candidate> onCandidate;
-  private final Map<String, Member> members = new TreeMap<>();
-  private final Map<String, Long> heartbeatMicros = new HashMap<>();
+  private final ControllerState state = new ControllerState(Path.of("target/unused-blobs"));
   private final Map<String, CollectorStatus> statuses = new TreeMap<>();
-  private final Map<Long, RosterEntry> roster = new LinkedHashMap<>();
   private final Map<Long, Long> registeredMicros = new HashMap<>();
-  private final Map<Long, EmitterProgress> progress = new HashMap<>();
-  private final Map<String, Set<Long>> patterns = new TreeMap<>();
-  private final Set<String> drainingIds = new HashSet<>();
-  private ClusterMap map = ClusterMap.EMPTY;
-  private long rosterVersion;
+  private LeaderServices leader;
   private long occurrenceCount;
   private boolean accepting = true;
   private boolean retaining;
@@ -58,39 +62,38 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   public InMemoryController(LongSupplier clockMicros, Consumer<Candidate> onCandidate) {
     this.clockMicros = clockMicros;
     this.onCandidate = onCandidate;
+    startTerm();
+  }
+
+  /** Discards everything that is not replicated. */
+  synchronized void startTerm() {
+    leader = new LeaderServices(this, state, () -> Configuration.EMPTY, this::getTime);
   }
 
   @Override
-  public synchronized HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat) {
-    String id = heartbeat.member().id();
-    long now = clockMicros.getAsLong();
-    members.put(id, heartbeat.member());
-    heartbeatMicros.put(id, now);
-    members.keySet().removeIf(memberId -> heartbeatMicros.get(memberId) < now - EXPIRY_MICROS);
-    if (!List.copyOf(members.values()).equals(map.collectors())) {
-      map = map.rebalancePartitions(List.copyOf(members.values()), drainingIds);
+  public String getNodeId() {
+    return SimulatedCluster.CONTROLLER_HOST;
+  }
+
+  @Override
+  public void submitCommand(byte[] command) throws IOException {
+    state.applyCommand(command);
+  }
+
+  @Override
+  public void awaitReadIndex() {}
+
+  @Override
+  public synchronized HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat)
+      throws IOException {
+    leader.runMaintenance();
+    for (EmitterRegistration emitter : heartbeat.registrations()) {
+      registeredMicros.putIfAbsent(emitter.origin().emitterId(), clockMicros.getAsLong());
     }
-    updateRoster(heartbeat);
     if (heartbeat.status() != null) {
-      statuses.put(id, heartbeat.status());
-      heartbeat
-          .status()
-          .emitters()
-          .forEach(next -> progress.merge(next.emitterId(), next, EmitterProgress::mergeWith));
+      statuses.put(heartbeat.member().id(), heartbeat.status());
     }
-    if (heartbeat.mapEpoch() == map.epoch() && heartbeat.rosterVersion() == rosterVersion) {
-      return new HeartbeatReply(null);
-    }
-    return new HeartbeatReply(
-        new HeartbeatReply.Assignment(
-            map,
-            rosterVersion,
-            roster.values().stream()
-                .filter(entry -> map.isOwner(id, entry.registration().origin().emitterId()))
-                .toList(),
-            patterns.entrySet().stream()
-                .map(entry -> new ServicePatterns(entry.getKey(), Set.copyOf(entry.getValue())))
-                .toList()));
+    return leader.getService(CollectorRegistry.class).sendHeartbeat(heartbeat);
   }
 
   @Override
@@ -122,7 +125,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   }
 
   synchronized ClusterMap getMap() {
-    return map;
+    return state.getMembership().getMap();
   }
 
   synchronized void setRetaining(boolean value) {
@@ -143,22 +146,35 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
   }
 
   public synchronized void setDraining(String memberId, boolean draining) {
-    if (draining ? drainingIds.add(memberId) : drainingIds.remove(memberId)) {
-      statuses.remove(memberId);
-      map = map.rebalancePartitions(map.collectors(), drainingIds);
-    }
+    statuses.remove(memberId);
+    callLeader(
+        () -> {
+          leader.getService(NodeRegistry.class).setDraining(memberId, draining);
+          return draining;
+        });
+  }
+
+  synchronized ClusterStatus getStatus() {
+    return callLeader(leader.getService(StatusSource.class)::getStatus);
+  }
+
+  synchronized List<String> retireEmitter(String id) {
+    return callLeader(() -> leader.getService(EmitterRoster.class).retireEmitter(id));
   }
 
   public synchronized Optional<CollectorStatus> findStatus(String memberId) {
     return Optional.ofNullable(statuses.get(memberId));
   }
 
-  public synchronized Optional<EmitterProgress> findProgress(long emitterId) {
-    return Optional.ofNullable(progress.get(emitterId));
+  Optional<EventCounts> findEventCounts(long emitterId) {
+    return getStatus().emitters().stream()
+        .filter(emitter -> emitter.id().equals(EmitterStatus.formatId(emitterId)))
+        .map(EmitterStatus::events)
+        .findFirst();
   }
 
   public synchronized Optional<RosterEntry> findRosterEntry(long emitterId) {
-    return Optional.ofNullable(roster.get(emitterId));
+    return state.getRoster().findEntry(emitterId);
   }
 
   /** Returns when the emitter joined the roster, or {@link Long#MAX_VALUE}. */
@@ -166,38 +182,15 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
     return registeredMicros.getOrDefault(emitterId, Long.MAX_VALUE);
   }
 
-  private void updateRoster(CollectorHeartbeat heartbeat) {
-    heartbeat
-        .registrations()
-        .forEach(
-            emitter ->
-                registeredMicros.putIfAbsent(
-                    emitter.origin().emitterId(), clockMicros.getAsLong()));
-    heartbeat
-        .registrations()
-        .forEach(
-            emitter ->
-                roster.putIfAbsent(emitter.origin().emitterId(), new RosterEntry(emitter, null)));
-    heartbeat
-        .retirements()
-        .forEach(
-            retirement ->
-                roster.computeIfPresent(
-                    retirement.emitterId(),
-                    (id, entry) ->
-                        entry.retirement() == null
-                            ? new RosterEntry(entry.registration(), retirement)
-                            : entry));
-    heartbeat
-        .servicePatterns()
-        .forEach(
-            added ->
-                patterns
-                    .computeIfAbsent(added.service(), unused -> new HashSet<>())
-                    .addAll(added.patternIds()));
-    rosterVersion +=
-        heartbeat.registrations().size()
-            + heartbeat.retirements().size()
-            + heartbeat.servicePatterns().size();
+  private Instant getTime() {
+    return EpochMicros.toInstant(clockMicros.getAsLong());
+  }
+
+  private static <T> T callLeader(SimulatedCollector.ControllerCall<T> request) {
+    try {
+      return request.call();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -97,8 +97,9 @@ class MembershipChangeTest {
     cluster.queue.runFor(10 * SECOND);
 
     assertThat(cluster.emitters)
-        .map(emitter -> cluster.controller.findProgress(emitter.origin.emitterId()).orElseThrow())
-        .allMatch(progress -> progress.analyzedEvents() == progress.ledger().acknowledged());
+        .map(
+            emitter -> cluster.controller.findEventCounts(emitter.origin.emitterId()).orElseThrow())
+        .allMatch(counts -> counts.analyzed() == counts.acknowledged());
     cluster.controller.setAccepting(true);
   }
 

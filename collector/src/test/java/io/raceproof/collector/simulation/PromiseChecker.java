@@ -266,14 +266,14 @@ final class PromiseChecker {
     List<Long> actual =
         cluster
             .controller
-            .findProgress(emitterId)
+            .findEventCounts(emitterId)
             .map(
-                progress ->
+                counts ->
                     List.of(
-                        progress.ledger().emitted(),
-                        progress.ledger().acknowledged(),
-                        progress.analyzedEvents(),
-                        progress.ledger().sampledOut() + progress.ledger().dropped()))
+                        counts.emitted(),
+                        counts.acknowledged(),
+                        counts.analyzed(),
+                        counts.sampledOut() + counts.dropped()))
             .orElse(List.of());
     if (!actual.equals(expected)) {
       reportViolation(

@@ -138,7 +138,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
         });
   }
 
-  private interface ControllerCall<T> {
+  interface ControllerCall<T> {
     T call() throws IOException;
   }
 
