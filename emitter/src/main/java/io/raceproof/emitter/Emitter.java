@@ -27,7 +27,8 @@ public final class Emitter implements AutoCloseable {
   private long nextTickMicros;
 
   private Emitter(EmitterSettings settings, Credentials credentials) {
-    transport = new SocketTransport(credentials, clock, actions::add);
+    transport =
+        new SocketTransport(settings.origin().emitterId(), credentials, clock, actions::add);
     session = new EmitterSession(settings, credentials.token(), clock, transport);
     ledger = session.getLedger();
     session.getBuffer().setBacklogListener(() -> actions.add(unused -> processBacklog()));

@@ -13,7 +13,6 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -28,18 +27,21 @@ import org.jspecify.annotations.Nullable;
  * connection. Its methods are confined to the emitter's thread.
  */
 final class SocketTransport implements Transport, AutoCloseable {
+  private final long emitterId;
   private final Credentials credentials;
   private final HybridClock clock;
   private final Consumer<Consumer<EmitterSession>> sessionExecutor;
-  private volatile @Nullable ServerSocket probeListener;
+  private volatile @Nullable ProbeListener probeListener;
   private @Nullable Connection current;
   private String lastRejection = "";
 
   /** {@code sessionExecutor} runs an action on the emitter's thread. */
   SocketTransport(
+      long emitterId,
       Credentials credentials,
       HybridClock clock,
       Consumer<Consumer<EmitterSession>> sessionExecutor) {
+    this.emitterId = emitterId;
     this.credentials = credentials;
     this.clock = clock;
     this.sessionExecutor = sessionExecutor;
@@ -67,8 +69,8 @@ final class SocketTransport implements Transport, AutoCloseable {
 
   @Override
   public int getProbePort() {
-    ServerSocket listener = probeListener;
-    return listener == null ? 0 : listener.getLocalPort();
+    ProbeListener listener = probeListener;
+    return listener == null ? 0 : listener.getPort();
   }
 
   @Override
@@ -77,13 +79,10 @@ final class SocketTransport implements Transport, AutoCloseable {
     closeQuietly(probeListener);
   }
 
-  /**
-   * Listens on the address that collectors see. Nothing accepts: a probe only tells a refused
-   * connection from any other result.
-   */
+  /** Listens on the address that collectors see. */
   private synchronized void openProbeListener(InetAddress localAddress) throws IOException {
     if (probeListener == null) {
-      probeListener = new ServerSocket(0, 1, localAddress);
+      probeListener = new ProbeListener(emitterId, localAddress);
     }
   }
 
@@ -95,7 +94,7 @@ final class SocketTransport implements Transport, AutoCloseable {
     }
   }
 
-  private static void closeQuietly(@Nullable Closeable resource) {
+  static void closeQuietly(@Nullable Closeable resource) {
     try {
       if (resource != null) {
         resource.close();

@@ -1,11 +1,10 @@
 package io.raceproof.analysis.window;
 
-import io.raceproof.protocol.batch.BatchHeader;
-import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EventRange;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServicePatterns;
@@ -14,11 +13,13 @@ import io.raceproof.protocol.cluster.WindowDefect.Scope;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.MissingEvidence.Cause;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class EmitterTimeline {
   private static final int MAX_UNWATCHED_COUNT = 32;
 
-  /**
-   * A batch that is absent this near to its emitter's end may never have arrived, so it is not
-   * assumed to be deleted. The controller keeps the count from before any deletion.
-   */
-  private static final long FINAL_BATCHES_MICROS = 30_000_000;
-
-  /** Covers one batch interval after the last seal, and the error of the emitter's clock. */
-  private static final long DEATH_MARGIN_MICROS = 300_000;
-
   /** The events without any access after which a service counts as stateless. */
   private static final int MIN_STATELESS_EVENT_COUNT = 100;
-
-  /**
-   * How long the silence of a service with unknown patterns affects all. Without a limit, one
-   * disconnected container would block every report.
-   */
-  private static final long MAX_ALL_PATTERNS_MICROS = 60_000_000;
 
   private final long emitterId;
   private final ReceivedBatches batches;
@@ -53,7 +39,7 @@ final class EmitterTimeline {
   private final Map<String, UnwatchedOperation> unwatched = new LinkedHashMap<>();
   private Set<Long> patternIds = new HashSet<>();
   private @Nullable RosterEntry rosterEntry;
-  private long removedBeforeMicros;
+
   private long statelessEventCount;
 
   EmitterTimeline(long emitterId, long deadlineMicros) {
@@ -133,22 +119,19 @@ final class EmitterTimeline {
     return latest != null && latest.header().seal().last();
   }
 
-  /**
-   * Returns the end of the emitter's life. A seal after its retirement disproves that retirement.
-   */
-  long getEndMicros() {
-    if (hasShutDown()) {
-      return getSealedThroughMicros();
+  /** Returns the roster's entry, advanced by the seals that the controller may not know yet. */
+  @Nullable RosterEntry findCurrentEntry() {
+    if (rosterEntry == null) {
+      return null;
     }
-    Retirement retirement = rosterEntry == null ? null : rosterEntry.retirement();
-    if (retirement == null
-        || getSealedThroughMicros() > retirement.atMicros() + Windows.LENGTH_MICROS) {
-      return Long.MAX_VALUE;
-    }
-    return Math.max(retirement.atMicros(), getSealedThroughMicros()) + DEATH_MARGIN_MICROS;
+    long sealMicros = getSealedThroughMicros();
+    return hasShutDown()
+        ? rosterEntry.applyRetirement(
+            new Retirement(emitterId, Retirement.Cause.SHUTDOWN, sealMicros))
+        : rosterEntry.applySignOfLife(sealMicros);
   }
 
-  List<WindowDefect> listDefects(long fromMicros, boolean replaying) {
+  List<WindowDefect> listDefects(long fromMicros) {
     DefectList defects = new DefectList();
     Seal seal = new Seal(getStartMicros(0), List.of(), false);
     long nextSequence = 0;
@@ -168,8 +151,7 @@ final class EmitterTimeline {
                 first.getSequence() - 1,
                 "has batches that did not arrive"),
             seal,
-            first.header().createdMicros(),
-            replaying);
+            first.header().createdMicros());
       }
       seal = run.last().header().seal();
       nextSequence = run.last().getSequence() + 1;
@@ -179,93 +161,60 @@ final class EmitterTimeline {
         .filter(gap -> gap.endMicros() >= fromMicros)
         .forEach(defects::addDefect);
     if (!seal.last()) {
-      long endMicros = getEndMicros();
+      long endMicros =
+          Optional.ofNullable(findCurrentEntry())
+              .map(RosterEntry::retirement)
+              .map(Retirement::getEndMicros)
+              .orElse(Long.MAX_VALUE);
       String detail =
           endMicros == Long.MAX_VALUE
               ? "has not sealed this time"
               : "ended without sealing, so an unknown number of events is lost";
       addUnknownRange(
-          defects,
-          createEvidence(Cause.UNSEALED, nextSequence, -1, detail),
-          seal,
-          endMicros,
-          replaying);
+          defects, createEvidence(Cause.UNSEALED, nextSequence, -1, detail), seal, endMicros);
     }
     defects.removeBefore(fromMicros);
     return defects.getDefects();
   }
 
-  void setDeletedBefore(long micros) {
-    removedBeforeMicros = Math.max(removedBeforeMicros, micros);
-  }
-
   void removeBefore(long micros) {
-    setDeletedBefore(micros);
     gaps.removeBefore(micros);
     batches.removeLateBatchesBefore(micros);
   }
 
-  /**
-   * Returns the latest ledger, with the batches that have become durable since its snapshot moved
-   * from buffered to acknowledged; or null before the first receipt.
-   */
+  /** Returns null before the first receipt. */
   @Nullable EmitterProgress findProgress() {
     BatchReceipt latest = batches.findLatest();
     if (latest == null) {
       return null;
     }
-    EmitterLedger ledger = latest.header().ledger();
-    long analyzed = 0;
-    boolean oldest = true;
+    List<EventRange> missingRanges = new ArrayList<>();
+    long analyzedCount = 0;
+    long end = 0;
     for (ReceivedBatches.Run run : batches.getRuns()) {
-      // Retention deletes only analyzed batches, and each collector deletes its own at a different
-      // time.
-      if ((oldest || run.first().receivedMicros() < removedBeforeMicros)
-          && run.first().header().createdMicros() < getEndMicros() - FINAL_BATCHES_MICROS) {
-        analyzed =
-            Math.max(
-                analyzed,
-                Math.min(run.first().header().precedingEventCount(), ledger.acknowledged()));
+      long start = run.first().header().precedingEventCount();
+      if (start > end) {
+        missingRanges.add(new EventRange(end, start));
       }
-      oldest = false;
-      BatchHeader last = run.last().header();
-      analyzed +=
-          last.precedingEventCount()
-              + last.eventCount()
-              - run.first().header().precedingEventCount();
+      end = run.last().header().precedingEventCount() + run.last().header().eventCount();
+      analyzedCount += end - start;
     }
-    long moved = Math.min(ledger.buffered(), Math.max(0, analyzed - ledger.acknowledged()));
-    long acknowledged = ledger.acknowledged() + moved;
     return new EmitterProgress(
         emitterId,
         latest.getSequence(),
         latest.getSealMicros(),
-        new EmitterLedger(
-            ledger.emitted(),
-            acknowledged,
-            ledger.buffered() - moved,
-            ledger.sampledOut(),
-            ledger.dropped(),
-            ledger.refused()),
-        Math.min(analyzed, acknowledged),
+        latest.header().ledger(),
+        analyzedCount,
+        missingRanges,
         List.copyOf(unwatched.values()));
   }
 
   /** Adds the defects of batches that follow {@code seal} and have not arrived. */
   private void addUnknownRange(
-      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros, boolean replaying) {
-    boolean known = !patternIds.isEmpty() && patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT;
-    if (!known && seal.throughMicros() <= endMicros) {
+      DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
+    if (ServicePatterns.mayAccessAny(patternIds) && seal.throughMicros() <= endMicros) {
       defects.addDefect(
-          new WindowDefect(
-              evidence,
-              seal.throughMicros(),
-              replaying
-                  ? endMicros
-                  : Math.min(endMicros, seal.throughMicros() + MAX_ALL_PATTERNS_MICROS),
-              Scope.ALL,
-              Set.of(),
-              false));
+          new WindowDefect(evidence, seal.throughMicros(), endMicros, Scope.ALL, Set.of(), false));
     }
     addOpenRange(defects, evidence, seal, endMicros, patternIds);
   }

@@ -1,8 +1,6 @@
 package io.raceproof.analysis.window;
 
 import io.raceproof.protocol.cluster.EmitterProgress;
-import io.raceproof.protocol.cluster.EmitterRegistration;
-import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
@@ -15,9 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -38,7 +34,6 @@ public final class SealAggregator {
   private Set<Long> rosterIds = Set.of();
   private long rosterReadMicros;
   private long evictedBeforeMicros;
-  private boolean replaying;
 
   public SealAggregator(long deadlineMicros) {
     this.deadlineMicros = deadlineMicros;
@@ -61,15 +56,6 @@ public final class SealAggregator {
     }
   }
 
-  /** Sets whether old receipts are outstanding, so that the start of a silence is unknown. */
-  public void setReplaying(boolean replaying) {
-    this.replaying = replaying;
-  }
-
-  public boolean isReplaying() {
-    return replaying;
-  }
-
   /** Records that the roster was current at {@code readMicros}. No later time is covered. */
   public void confirmRoster(long readMicros) {
     rosterReadMicros = readMicros;
@@ -78,6 +64,7 @@ public final class SealAggregator {
   /**
    * Returns the earliest seal among the emitters that are not silent, at most {@code
    * processedMicros}: the receive time through which all collectors have delivered their receipts.
+   * A retired emitter counts too, so that its next seal can revoke a wrong retirement in time.
    */
   public long getSealedThroughMicros(long processedMicros) {
     long sealedMicros = processedMicros;
@@ -85,7 +72,7 @@ public final class SealAggregator {
       long micros = timeline.getSealedThroughMicros();
       if (micros < sealedMicros
           && micros > processedMicros - SILENCE_MICROS
-          && timeline.getEndMicros() == Long.MAX_VALUE) {
+          && !timeline.hasShutDown()) {
         sealedMicros = micros;
       }
     }
@@ -111,7 +98,7 @@ public final class SealAggregator {
               true));
     }
     for (EmitterTimeline timeline : timelines.values()) {
-      timeline.listDefects(fromMicros, replaying).stream()
+      timeline.listDefects(fromMicros).stream()
           .filter(defect -> defect.startMicros() < throughMicros)
           .forEach(defects::add);
     }
@@ -131,11 +118,6 @@ public final class SealAggregator {
     timelines.values().forEach(timeline -> timeline.removeBefore(micros));
   }
 
-  /** Makes the ledger count the batches that are absent before {@code micros} as analyzed. */
-  public void setDeletedBefore(long micros) {
-    timelines.values().forEach(timeline -> timeline.setDeletedBefore(micros));
-  }
-
   public List<EmitterProgress> listProgress() {
     return timelines.values().stream()
         .map(EmitterTimeline::findProgress)
@@ -143,35 +125,16 @@ public final class SealAggregator {
         .toList();
   }
 
-  /** Returns a retirement for each emitter that sent its last seal and is not retired yet. */
-  public List<Retirement> listShutdowns() {
-    return listUnretired(EmitterTimeline::hasShutDown).stream()
-        .map(registration -> registration.origin().emitterId())
-        .map(
-            id ->
-                new Retirement(
-                    id, Retirement.Cause.SHUTDOWN, getTimeline(id).getSealedThroughMicros()))
-        .toList();
-  }
-
-  /** Returns the emitters that are not retired and have not sealed {@code micros}. */
-  public List<EmitterRegistration> listUnsealed(long micros) {
-    return listUnretired(
-        timeline -> !timeline.hasShutDown() && timeline.getSealedThroughMicros() < micros);
-  }
-
-  /** Returns the emitter unless it is unknown, retired or shut down. */
-  public Optional<EmitterRegistration> findRunningEmitter(long emitterId) {
-    return Optional.ofNullable(timelines.get(emitterId))
-        .filter(timeline -> !timeline.hasShutDown())
-        .map(EmitterTimeline::findRosterEntry)
-        .filter(entry -> entry.retirement() == null)
-        .map(RosterEntry::registration);
-  }
-
-  public boolean hasSealed(long emitterId, long micros) {
-    EmitterTimeline timeline = timelines.get(emitterId);
-    return timeline != null && timeline.getSealedThroughMicros() > micros;
+  /** Returns the entries that seals have changed: shutdowns, and revoked retirements. */
+  public List<RosterEntry> listChangedEntries() {
+    List<RosterEntry> changed = new ArrayList<>();
+    for (EmitterTimeline timeline : timelines.values()) {
+      RosterEntry entry = timeline.findCurrentEntry();
+      if (entry != null && !entry.equals(timeline.findRosterEntry())) {
+        changed.add(entry);
+      }
+    }
+    return changed;
   }
 
   /** Returns the patterns that receipts revealed and the roster lacks. */
@@ -188,17 +151,6 @@ public final class SealAggregator {
           }
         });
     return patterns;
-  }
-
-  private List<EmitterRegistration> listUnretired(Predicate<EmitterTimeline> filter) {
-    List<EmitterRegistration> registrations = new ArrayList<>();
-    for (EmitterTimeline timeline : timelines.values()) {
-      RosterEntry entry = timeline.findRosterEntry();
-      if (entry != null && entry.retirement() == null && filter.test(timeline)) {
-        registrations.add(entry.registration());
-      }
-    }
-    return registrations;
   }
 
   private EmitterTimeline getTimeline(long emitterId) {

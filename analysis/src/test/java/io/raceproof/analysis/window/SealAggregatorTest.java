@@ -161,7 +161,8 @@ class SealAggregatorTest {
   void lastSealCoversAllLaterTime() {
     seals.addReceipt(createReceipt(0, new Seal(101 * SECOND, List.of(), true), List.of()));
     assertThat(judgeSecond(108, PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
-    assertThat(seals.listShutdowns())
+    assertThat(seals.listChangedEntries())
+        .map(RosterEntry::retirement)
         .containsExactly(new Retirement(EMITTER_ID, Retirement.Cause.SHUTDOWN, 101 * SECOND));
   }
 

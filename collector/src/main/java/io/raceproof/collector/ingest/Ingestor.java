@@ -1,7 +1,6 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.collector.peer.ClusterClock;
-import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.StorageQueue;
@@ -16,9 +15,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The collector's side of the emitter protocol. Each batch is acknowledged after all its copies are
@@ -35,12 +34,15 @@ public final class Ingestor {
 
   private static final int MAX_PORT = 65_535;
 
+  /** After this silence an emitter may have been retired, so its next batch registers it again. */
+  private static final long SILENCE_MICROS = 2_000_000;
+
   private final Peers peers;
   private final Admission admission;
   private final StorageQueue storage;
   private final Scheduler scheduler;
   private final Consumer<EmitterRegistration> onRegistration;
-  private final Map<EmitterLink, Long> emitterIds = new LinkedHashMap<>();
+  private final Map<EmitterLink, EmitterRegistration> emitters = new LinkedHashMap<>();
   private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
   private Frame.Welcome welcome = new Frame.Welcome(List.of());
   private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
@@ -64,9 +66,9 @@ public final class Ingestor {
    * transport has checked a hello's token.
    */
   public void handleFrame(EmitterLink link, Frame frame) {
-    Long emitterId = emitterIds.get(link);
-    if (frame instanceof Frame.BatchData data && emitterId != null) {
-      handleBatch(link, emitterId, Batch.decode(data.batch()));
+    EmitterRegistration emitter = emitters.get(link);
+    if (frame instanceof Frame.BatchData data && emitter != null) {
+      handleBatch(link, emitter, Batch.decode(data.batch()));
     } else if (frame instanceof Frame.ClockProbe probe) {
       ClusterClock clock = peers.getClock();
       if (clock.isSynchronized()) {
@@ -76,26 +78,22 @@ public final class Ingestor {
       } else if (!peers.isSelfMember()) {
         closeLink(link);
       }
-    } else if (frame instanceof Frame.Hello hello && emitterId == null) {
+    } else if (frame instanceof Frame.Hello hello && emitter == null) {
       handleHello(link, hello);
     } else {
       throw new FormatException(
           "unexpected "
               + frame.getClass().getSimpleName()
               + " frame "
-              + (emitterId == null ? "before" : "after")
+              + (emitter == null ? "before" : "after")
               + " the hello");
     }
   }
 
   public void handleDisconnect(EmitterLink link) {
-    Long emitterId = emitterIds.remove(link);
-    if (emitterId != null) {
-      admission.removeEmitter(emitterId);
-      peers.getMap().collectors().stream()
-          .filter(member -> peers.getMap().isOwner(member.id(), emitterId))
-          .forEach(
-              owner -> peers.sendMessage(owner, new PeerMessage.EmitterDisconnected(emitterId)));
+    EmitterRegistration emitter = emitters.remove(link);
+    if (emitter != null) {
+      admission.removeEmitter(emitter.origin().emitterId());
     }
   }
 
@@ -107,13 +105,13 @@ public final class Ingestor {
                 .filter(member -> peers.isActive(member.incarnation()))
                 .map(Member::dataAddress)
                 .toList());
-    emitterIds.keySet().forEach(link -> link.sendFrame(welcome));
+    emitters.keySet().forEach(link -> link.sendFrame(welcome));
   }
 
   public void announceSampling() {
     if (!admission.getSampling().equals(announcedSampling)) {
       announcedSampling = admission.getSampling();
-      emitterIds.keySet().forEach(link -> link.sendFrame(announcedSampling));
+      emitters.keySet().forEach(link -> link.sendFrame(announcedSampling));
     }
   }
 
@@ -121,20 +119,25 @@ public final class Ingestor {
    * Closes a part of the excess connections, so that a new or restarted collector gets its share.
    */
   public void rebalanceConnections() {
-    int excessCount = admission.countExcessConnections(emitterIds.size());
+    int excessCount = admission.countExcessConnections(emitters.size());
     if (excessCount > 0) {
-      emitterIds.keySet().stream().limit(1 + excessCount / 8).toList().forEach(this::closeLink);
+      emitters.keySet().stream().limit(1 + excessCount / 8).toList().forEach(this::closeLink);
     }
   }
 
   /** Returns the acknowledged events that each connected emitter has last reported. */
   public Map<Long, Long> listAcknowledgedByEmitter() {
-    acknowledgedByEmitter.keySet().retainAll(Set.copyOf(emitterIds.values()));
+    acknowledgedByEmitter
+        .keySet()
+        .retainAll(
+            emitters.values().stream()
+                .map(emitter -> emitter.origin().emitterId())
+                .collect(Collectors.toSet()));
     return Map.copyOf(acknowledgedByEmitter);
   }
 
   public int getConnectionCount() {
-    return emitterIds.size();
+    return emitters.size();
   }
 
   public long getAcknowledgedEventCount() {
@@ -145,29 +148,36 @@ public final class Ingestor {
     if (hello.probePort() > MAX_PORT) {
       throw new FormatException("probePort " + hello.probePort() + " exceeds " + MAX_PORT);
     }
-    // Windows must wait for the emitter even if no collector accepts its batches.
-    onRegistration.accept(
+    EmitterRegistration emitter =
         new EmitterRegistration(
             hello.origin(),
             hello.startMicros(),
-            hello.probePort() == 0 ? "" : link.getRemoteHost() + ":" + hello.probePort()));
+            hello.probePort() == 0 ? "" : link.getRemoteHost() + ":" + hello.probePort());
+    // Windows must wait for the emitter even if no collector accepts its batches.
+    onRegistration.accept(emitter);
     Refusal refusal = admission.findRefusal();
     if (refusal != null && refusal != Refusal.OVERLOADED) {
       link.closeLink();
       return;
     }
-    emitterIds.put(link, hello.origin().emitterId());
+    emitters.put(link, emitter);
     link.sendFrame(welcome);
     if (admission.isSampling()) {
       link.sendFrame(admission.getSampling());
     }
   }
 
-  private void handleBatch(EmitterLink link, long emitterId, Batch batch) {
+  private void handleBatch(EmitterLink link, EmitterRegistration emitter, Batch batch) {
+    long emitterId = emitter.origin().emitterId();
     BatchHeader header = batch.header();
     long sequence = header.id().sequence();
     if (header.id().emitterId() != emitterId || sequence < 0) {
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
+    }
+    EmitterRegistration current = emitter.withAliveMicros(header.createdMicros());
+    emitters.put(link, current);
+    if (current.aliveMicros() > emitter.aliveMicros() + SILENCE_MICROS) {
+      onRegistration.accept(current);
     }
     acknowledgedByEmitter.merge(emitterId, header.ledger().acknowledged(), Math::max);
     admission.observeBatch(header);
@@ -199,7 +209,7 @@ public final class Ingestor {
             + Math.floorMod(
                 Hashing.combineHashes(sequence, scheduler.getMonotonicMicros()),
                 1
-                    + RETRY_MILLIS_PER_EMITTER * emitterIds.size()
+                    + RETRY_MILLIS_PER_EMITTER * emitters.size()
                     + RETRY_THREAD_DELAY_FACTOR
                         * (int) TimeUnit.MICROSECONDS.toMillis(admission.getThreadDelayMicros()));
     link.sendFrame(new Frame.Refused(sequence, retryMillis, refusal.getDescription()));

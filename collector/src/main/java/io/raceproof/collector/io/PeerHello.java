@@ -13,7 +13,7 @@ import io.raceproof.protocol.json.Json;
  */
 record PeerHello(Member sender, long receiverIncarnation, String token) {
   static final int TYPE_CODE = 32;
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
 
   static PeerHello readFrom(ByteReader reader) {
     reader.skipBytes(1);

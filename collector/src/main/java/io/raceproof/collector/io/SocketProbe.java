@@ -1,28 +1,26 @@
 package io.raceproof.collector.io;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.raceproof.collector.platform.LivenessProbe;
 import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.cluster.ProbeTarget;
 import java.net.ConnectException;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
 
-/**
- * Probes an emitter's port with a TCP connection that carries no data. Confined to the collector's
- * thread.
- */
+/** Probes an emitter's port over TCP, and sends no data. Confined to the collector's thread. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketProbe implements LivenessProbe {
   private static final int TIMEOUT_MILLIS = 2000;
 
   private final EventLoopScheduler scheduler;
   private final Worker resolver;
-  private final Set<String> pendingAddresses = new HashSet<>();
 
   public SocketProbe(EventLoopScheduler scheduler, Worker resolver) {
     this.scheduler = scheduler;
@@ -30,29 +28,55 @@ public final class SocketProbe implements LivenessProbe {
   }
 
   @Override
-  public void probeAddress(String address, Runnable onRefused) {
-    if (!pendingAddresses.add(address)) {
-      return;
-    }
-    ChannelFutureListener listener =
+  public void openProbe(ProbeTarget target, Listener listener) {
+    ChannelFutureListener onConnect =
         future -> {
-          pendingAddresses.remove(address);
-          future.channel().close();
-          if (future.cause() instanceof ConnectException
-              && !(future.cause() instanceof ConnectTimeoutException)) {
-            onRefused.run();
+          if (future.isSuccess()) {
+            scheduler.scheduleTask(MAX_CONNECTION_MICROS, future.channel()::close);
+            future.channel().closeFuture().addListener(closed -> listener.onClose(false));
+          } else {
+            listener.onClose(
+                future.cause() instanceof ConnectException
+                    && !(future.cause() instanceof ConnectTimeoutException));
           }
         };
     resolver.submitTask(
-        () -> Addresses.resolveAddress(address),
+        () -> Addresses.resolveAddress(target.address()),
         resolved ->
             new Bootstrap()
                 .group(scheduler.getEventLoop())
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS)
-                .handler(new ChannelInboundHandlerAdapter())
+                .handler(new AnswerReader(target.emitterId(), listener))
                 .connect(resolved)
-                .addListener(listener),
-        failure -> pendingAddresses.remove(address));
+                .addListener(onConnect),
+        failure -> listener.onClose(false));
+  }
+
+  private static final class AnswerReader extends ByteToMessageDecoder {
+    private final long emitterId;
+    private final Listener listener;
+
+    AnswerReader(long emitterId, Listener listener) {
+      this.emitterId = emitterId;
+      this.listener = listener;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (input.readableBytes() < Long.BYTES) {
+        return;
+      }
+      if (input.readLong() == emitterId) {
+        listener.onAnswer();
+      } else {
+        context.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
   }
 }

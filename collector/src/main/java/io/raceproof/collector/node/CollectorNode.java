@@ -134,8 +134,6 @@ public final class CollectorNode {
       replicator.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.CopiesLost loss) {
       replicator.handleLoss(loss);
-    } else if (message instanceof PeerMessage.EmitterDisconnected disconnected) {
-      owner.probeDisconnectedEmitter(disconnected.emitterId());
     } else if (message instanceof PeerMessage.MapUpdate update) {
       installMap(update.map());
     } else if (message instanceof PeerMessage.Fenced fenced) {
@@ -221,7 +219,8 @@ public final class CollectorNode {
         Math.min(
             Math.min(
                 peers.getMinimum(PeerMessage.Progress::sealedMicros), peers.getReplayedMicros()),
-            candidates.getEarliestPinnedMicros());
+            // Only the controller can remember that a deleted batch was analyzed.
+            Math.min(candidates.getEarliestPinnedMicros(), controller.getReportedMicros()));
     boolean repairing = replicator.isRepairing();
     PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
     for (Member member : peers.getMap().collectors()) {
@@ -242,7 +241,7 @@ public final class CollectorNode {
   }
 
   private void runMaintenance() {
-    owner.probeSilentEmitters();
+
     ingestor.rebalanceConnections();
     windowCounter.countWindows(addEviction(windows.getView()), scheduler.getWallMicros());
     long recoveryMicros = TimeUnit.MICROSECONDS.convert(settings.recoveryTime());
@@ -255,12 +254,6 @@ public final class CollectorNode {
             - settings.getRetentionMicros()
             + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
-    // A witness from an old disk can move retainedMicros back before what is already deleted.
-    long deletedMicros =
-        Math.min(
-            peers.getMaximum(PeerMessage.Progress::deletedThroughMicros),
-            peers.getMinimum(PeerMessage.Progress::sealedMicros) - settings.getRetentionMicros());
-    owner.getSeals().setDeletedBefore(deletedMicros + recoveryMicros / 2);
     // After a restart, peers that are still starting may hold the other half of a race.
     long now = scheduler.getMonotonicMicros();
     if (!peers.isReplaying()) {
@@ -298,7 +291,7 @@ public final class CollectorNode {
     return new CollectorStatus(
         ingestion,
         windowCounter.getCounts(),
-        owner.listProgress(),
+        owner.getSeals().listProgress(),
         ingestor.listAcknowledgedByEmitter(),
         defects,
         shards.listHotKeys(),

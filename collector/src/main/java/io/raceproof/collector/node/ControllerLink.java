@@ -4,14 +4,18 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.collector.window.EmitterOwner;
+import io.raceproof.collector.window.EmitterProber;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.HeartbeatReply;
-import java.util.LinkedHashSet;
+import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,7 +36,9 @@ final class ControllerLink {
   private final Consumer<ClusterMap> onMap;
   private final Supplier<CollectorStatus> statuses;
   private final Worker worker;
-  private final Set<EmitterRegistration> registrations = new LinkedHashSet<>();
+  private final EmitterProber prober;
+  private final Map<Long, EmitterRegistration> registrations = new LinkedHashMap<>();
+  private long reportedMicros;
   private long assignmentEpoch;
   private long rosterVersion = -1;
   private long nextHeartbeatMicros;
@@ -51,16 +57,28 @@ final class ControllerLink {
     this.owner = owner;
     this.onMap = onMap;
     this.statuses = statuses;
+    this.prober = new EmitterProber(platform.scheduler(), platform.probe());
     this.worker = platform.createWorker("heartbeat");
   }
 
   void registerEmitter(EmitterRegistration registration) {
-    registrations.add(registration);
+    registrations.merge(
+        registration.origin().emitterId(),
+        registration,
+        (known, added) -> known.withAliveMicros(added.aliveMicros()));
+    prober.addTarget(registration.getProbeTarget(), /* answerRecorded= */ false);
+  }
+
+  /** Returns when the last status that the controller received was sent, or 0. */
+  long getReportedMicros() {
+    return reportedMicros;
   }
 
   void sendHeartbeatIfDue() {
     long now = platform.scheduler().getMonotonicMicros();
-    if (sending || (now < nextHeartbeatMicros && (registrations.isEmpty() || !reachable))) {
+    List<Retirement> retirements = new ArrayList<>(prober.listRetirements());
+    boolean urgent = reachable && !(registrations.isEmpty() && retirements.isEmpty());
+    if (sending || (now < nextHeartbeatMicros && !urgent)) {
       return;
     }
     sending = true;
@@ -70,13 +88,21 @@ final class ControllerLink {
       nextStatusMicros = now + STATUS_INTERVAL_MICROS;
       status = statuses.get();
     }
+    for (RosterEntry entry : owner.getSeals().listChangedEntries()) {
+      if (entry.retirement() == null) {
+        registerEmitter(entry.registration());
+      } else {
+        retirements.add(entry.retirement());
+      }
+    }
     CollectorHeartbeat heartbeat =
         new CollectorHeartbeat(
             peers.getSelf(),
             assignmentEpoch,
             rosterVersion,
-            List.copyOf(registrations),
-            owner.listRetirements(),
+            List.copyOf(registrations.values()),
+            retirements,
+            prober.listAnsweredTargets(),
             owner.getSeals().listNewPatterns(),
             status);
     long sentMicros = platform.scheduler().getWallMicros();
@@ -89,14 +115,20 @@ final class ControllerLink {
   private void handleReply(CollectorHeartbeat heartbeat, HeartbeatReply reply, long sentMicros) {
     sending = false;
     reachable = true;
-    heartbeat.registrations().forEach(registrations::remove);
-    owner.confirmRetirements(heartbeat.retirements());
+    heartbeat
+        .registrations()
+        .forEach(sent -> registrations.remove(sent.origin().emitterId(), sent));
+    if (heartbeat.status() != null) {
+      reportedMicros = sentMicros;
+    }
     HeartbeatReply.Assignment assignment = reply.assignment();
     if (assignment != null) {
       assignmentEpoch = assignment.map().epoch();
       rosterVersion = assignment.rosterVersion();
       onMap.accept(assignment.map());
+      prober.setAssignedProbes(assignment.probes());
     }
+    prober.confirmHeartbeat(heartbeat);
     // A peer may have passed on a newer map, to which this roster does not apply.
     if (assignmentEpoch == peers.getEpoch()) {
       if (assignment != null) {

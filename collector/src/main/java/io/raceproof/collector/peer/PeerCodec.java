@@ -35,7 +35,6 @@ public final class PeerCodec {
           PeerMessage.CoverageReply.class,
           PeerMessage.LookupRequest.class,
           PeerMessage.LookupReply.class,
-          PeerMessage.EmitterDisconnected.class,
           PeerMessage.Relayed.class);
 
   private PeerCodec() {}

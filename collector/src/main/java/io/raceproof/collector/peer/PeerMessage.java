@@ -26,11 +26,6 @@ public sealed interface PeerMessage {
   record CopiesLost(List<BatchId> batchIds) implements PeerMessage {}
 
   /**
-   * Tells an emitter's owner that its connection has closed, so that a probe can date its death.
-   */
-  record EmitterDisconnected(long emitterId) implements PeerMessage {}
-
-  /**
    * A message that a third collector forwards. If {@code targetSilent}, the source receives nothing
    * directly from the target, which should relay its messages too.
    */

@@ -1,5 +1,7 @@
 package io.raceproof.collector.simulation;
 
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.leader.LeaderServices;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
@@ -27,7 +29,6 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,12 +44,13 @@ import java.util.function.LongSupplier;
  * The real leader and replicated state, without Raft. Only the admission of candidates is a model,
  * which accepts every offer by default. Thread-safe.
  */
-public final class InMemoryController implements CollectorRegistry, CandidateSink, Consensus {
+public final class InMemoryController
+    implements CollectorRegistry, CandidateSink, Consensus, BlobStore {
   private static final long SLOW_ACCEPT_MICROS = 1_800_000;
 
   private final LongSupplier clockMicros;
   private final Consumer<Candidate> onCandidate;
-  private final ControllerState state = new ControllerState(Path.of("target/unused-blobs"));
+  private final ControllerState state = new ControllerState(this);
   private final Map<String, CollectorStatus> statuses = new TreeMap<>();
   private final Map<Long, Long> registeredMicros = new HashMap<>();
   private LeaderServices leader;
@@ -67,7 +69,7 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
 
   /** Discards everything that is not replicated. */
   synchronized void startTerm() {
-    leader = new LeaderServices(this, state, () -> Configuration.EMPTY, this::getTime);
+    leader = new LeaderServices(this, state, this, () -> Configuration.EMPTY, this::getTime);
   }
 
   @Override
@@ -82,6 +84,16 @@ public final class InMemoryController implements CollectorRegistry, CandidateSin
 
   @Override
   public void awaitReadIndex() {}
+
+  @Override
+  public BlobId storeBlob(byte[] content) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public byte[] readBlob(BlobId id) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public synchronized HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat)

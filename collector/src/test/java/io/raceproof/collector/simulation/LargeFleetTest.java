@@ -4,6 +4,7 @@ import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.status.EmitterStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,17 +57,27 @@ class LargeFleetTest {
   }
 
   @Test
-  void serviceWithoutTrafficAffectsAllPatternsForOneMinute() {
+  void serviceWithoutTrafficAffectsAllPatternsUntilItIsRetired() {
     cluster.addEmitter("idle");
     cluster.queue.runFor(2 * SECOND);
     setDisconnected(cluster.emitters.get(workload.racingEmitterCount), true);
-    cluster.queue.runFor(45 * SECOND);
+    cluster.queue.runFor(300 * SECOND);
     workload.startRace();
     cluster.queue.runFor(20 * SECOND);
     assertThat(cluster.history.candidates)
         .isNotEmpty()
         .noneMatch(candidate -> candidate.missingEvidence().isEmpty());
 
+    String emitterId =
+        EmitterStatus.formatId(
+            cluster.emitters.get(workload.racingEmitterCount).origin.emitterId());
+    assertThat(cluster.controller.getStatus().alerts())
+        .anySatisfy(
+            alert ->
+                assertThat(alert)
+                    .contains("of idle", "all services", "raceproof emitters retire " + emitterId));
+    cluster.controller.retireEmitter(emitterId);
+    cluster.queue.runFor(2 * SECOND);
     workload.races.clear();
     workload.startRace();
     cluster.queue.runFor(5 * SECOND);

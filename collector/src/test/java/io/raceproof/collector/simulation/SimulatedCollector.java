@@ -80,7 +80,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                                 + (name.equals("replay") ? replayDelayMicros : 0),
                         () -> 0),
             getDisk(),
-            this::probeAddress,
+            new SimulatedProbe(cluster, host, process),
             this,
             this);
     try {
@@ -151,16 +151,6 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
       throw new IOException("the reply was lost");
     }
     return result;
-  }
-
-  private void probeAddress(String address, Runnable onRefused) {
-    for (SimulatedEmitter emitter : cluster.emitters) {
-      if (address.startsWith(emitter.host + ":")
-          && !emitter.process.isAlive()
-          && cluster.network.isConnected(host, emitter.host)) {
-        process.scheduleTask(cluster.network.drawDelayMicros(), onRefused);
-      }
-    }
   }
 
   private void sendMessage(Member receiver, PeerMessage message) {

@@ -39,6 +39,10 @@ final class SimulatedEmitter implements Transport {
   /** Selects further batches that the network discards. */
   Predicate<BatchHeader> withheldBatches = header -> false;
 
+  /** Whether a firewall refuses new probes. */
+  boolean firewalled;
+
+  boolean hostVanished;
   long nextSequence;
   private final SimulatedCluster cluster;
   private @Nullable Connection connection;

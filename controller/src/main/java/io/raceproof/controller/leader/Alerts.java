@@ -3,19 +3,21 @@ package io.raceproof.controller.leader;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.status.ReplayQueueStatus;
+import io.raceproof.protocol.status.SilentEmitters;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Names the conditions that distinguish "no races" from "not watching". */
 final class Alerts {
-  private static final int MAX_NAMED_EMITTERS = 10;
+
   private static final long MAX_LAG_MILLIS = 5000;
   private static final long MAX_QUEUE_DELAY_SECONDS = 240;
 
   private Alerts() {}
 
   static List<String> listAlerts(
-      List<NodeStatus> nodes, List<EmitterStatus> emitters, ReplayQueueStatus queue) {
+      Instant now, List<NodeStatus> nodes, List<EmitterStatus> emitters, ReplayQueueStatus queue) {
     List<String> alerts = new ArrayList<>();
     for (NodeStatus node : nodes) {
       if (node.state() == NodeStatus.State.DOWN) {
@@ -47,18 +49,10 @@ final class Alerts {
     if (emitters.stream().noneMatch(emitter -> emitter.state() == EmitterStatus.State.LIVE)) {
       alerts.add("No emitter is sending events, so nothing is being watched.");
     }
-    List<EmitterStatus> silent =
-        emitters.stream().filter(emitter -> emitter.state() == EmitterStatus.State.SILENT).toList();
-    silent.stream()
-        .limit(MAX_NAMED_EMITTERS)
-        .forEach(
-            emitter ->
-                alerts.add(
-                    "Emitter %s of %s on %s is silent, so its counts are not current and windows on its keys are incomplete."
-                        .formatted(emitter.id(), emitter.service(), emitter.instanceId())));
-    if (silent.size() > MAX_NAMED_EMITTERS) {
-      alerts.add((silent.size() - MAX_NAMED_EMITTERS) + " more emitters are silent.");
-    }
+    alerts.addAll(
+        SilentEmitters.describeEmitters(
+            SilentEmitters.listEmitters(
+                emitters, nodes, now.minus(StatusService.SILENCE_THRESHOLD))));
     if (queue.slots() == 0) {
       alerts.add("No sandbox worker is up, so no candidate can be proven.");
     }

@@ -55,7 +55,13 @@ final class CollectorService implements CollectorRegistry {
     }
     var update =
         new StateCommand.UpdateRoster(
-            heartbeat.registrations(), heartbeat.retirements(), heartbeat.servicePatterns());
+            heartbeat.registrations(),
+            heartbeat.retirements(),
+            access.callLocked(
+                state ->
+                    new ProbeAssignment(state, member.id())
+                        .selectAnswers(heartbeat.answeredTargets())),
+            heartbeat.servicePatterns());
     if (access.callLocked(state -> state.getRoster().isChangedBy(update))) {
       access.commitCommand(update);
     }
@@ -88,7 +94,12 @@ final class CollectorService implements CollectorRegistry {
             .filter(known -> !known.patternIds().isEmpty())
             .toList();
     return new HeartbeatReply(
-        new HeartbeatReply.Assignment(map, roster.getVersion(), owned, patterns));
+        new HeartbeatReply.Assignment(
+            map,
+            roster.getVersion(),
+            owned,
+            patterns,
+            new ProbeAssignment(state, heartbeat.member().id()).listProbes()));
   }
 
   void expireCollectors() throws IOException {

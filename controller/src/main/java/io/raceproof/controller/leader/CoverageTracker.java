@@ -178,6 +178,7 @@ final class CoverageTracker {
                     progress.sealedThroughMicros(),
                     progress.ledger(),
                     progress.analyzedEvents(),
+                    progress.missingRanges(),
                     List.of()))
         .toList();
   }

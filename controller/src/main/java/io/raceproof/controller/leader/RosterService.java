@@ -1,8 +1,10 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.raft.NoLeaderException;
+import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
@@ -40,7 +42,7 @@ final class RosterService implements EmitterRoster {
     if (emitterIds.isEmpty()) {
       throw new NoSuchElementException("no emitter has the id or instance id " + id);
     }
-    return commitRetirements(emitterIds, Retirement.Cause.OPERATOR, access.getTime());
+    return commitRetirements(emitterIds, Retirement.Cause.OPERATOR);
   }
 
   @Override
@@ -71,7 +73,7 @@ final class RosterService implements EmitterRoster {
                               .isEmpty())
                   .toList();
             });
-    return commitRetirements(emitterIds, Retirement.Cause.ORCHESTRATOR, access.getTime());
+    return commitRetirements(emitterIds, Retirement.Cause.ORCHESTRATOR);
   }
 
   /**
@@ -82,13 +84,35 @@ final class RosterService implements EmitterRoster {
         || liveInstanceIds.contains(instanceId.replaceFirst("/\\d+$", ""));
   }
 
-  private List<String> commitRetirements(List<Long> emitterIds, Retirement.Cause cause, Instant at)
+  /** Retires those of {@code emitterIds} that are live, and returns their ids. */
+  private List<String> commitRetirements(List<Long> emitterIds, Retirement.Cause cause)
       throws IOException {
-    if (!emitterIds.isEmpty()) {
-      List<Retirement> retirements =
-          emitterIds.stream().map(id -> new Retirement(id, cause, EpochMicros.of(at))).toList();
-      access.commitCommand(new StateCommand.UpdateRoster(List.of(), retirements, List.of()));
+    List<Retirement> retirements =
+        access.callLocked(
+            state ->
+                emitterIds.stream()
+                    .flatMap(id -> state.getRoster().findEntry(id).stream())
+                    .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
+                    .map(
+                        entry ->
+                            new Retirement(
+                                entry.getEmitterId(), cause, getRetirementMicros(state, entry)))
+                    .toList());
+    if (!retirements.isEmpty()) {
+      access.commitCommand(
+          new StateCommand.UpdateRoster(List.of(), retirements, List.of(), List.of()));
     }
-    return emitterIds.stream().map(EmitterStatus::formatId).toList();
+    return retirements.stream().map(Retirement::emitterId).map(EmitterStatus::formatId).toList();
+  }
+
+  /** If this node's clock is slow, a known sign of life must not revoke the retirement. */
+  private long getRetirementMicros(ControllerState state, RosterEntry entry) {
+    long sealMicros =
+        coverage
+            .findProgress(state, entry.getEmitterId())
+            .map(EmitterProgress::sealedThroughMicros)
+            .orElse(0L);
+    return Math.max(
+        EpochMicros.of(access.getTime()), Math.max(sealMicros, entry.registration().aliveMicros()));
   }
 }

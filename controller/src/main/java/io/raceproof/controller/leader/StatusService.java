@@ -31,7 +31,11 @@ import java.util.Optional;
 
 /** Assembles the cluster status from the replicated state and the leader's memory. */
 final class StatusService implements StatusSource {
-  private static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(8);
+  static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(8);
+
+  /** A process that exits refuses probes before its last seal has reached the controller. */
+  private static final Duration LAST_SEAL_DELAY = Duration.ofSeconds(3);
+
   private static final int MAX_HOT_KEYS = 20;
 
   private final StateAccess access;
@@ -91,7 +95,7 @@ final class StatusService implements StatusSource {
               findingCounts,
               hotKeys,
               listUnwatched(state),
-              Alerts.listAlerts(nodes, emitters, queue));
+              Alerts.listAlerts(access.getTime(), nodes, emitters, queue));
         });
   }
 
@@ -100,6 +104,11 @@ final class StatusService implements StatusSource {
     Optional<EmitterProgress> progress = sources.coverage().findProgress(state, origin.emitterId());
     Instant startedAt = EpochMicros.toInstant(entry.registration().startMicros());
     Retirement retirement = entry.retirement();
+    if (retirement != null
+        && retirement.cause() == Retirement.Cause.PROBE_REFUSED
+        && retirement.atMicros() > EpochMicros.of(access.getTime().minus(LAST_SEAL_DELAY))) {
+      retirement = null;
+    }
     // A final seal covers all later time.
     long maxSealMicros =
         retirement == null ? EpochMicros.of(access.getTime()) : retirement.atMicros();
@@ -125,6 +134,7 @@ final class StatusService implements StatusSource {
         sealedThrough.orElse(null),
         retirement == null ? null : retirement.cause(),
         retirement != null && retirement.cause() != Retirement.Cause.SHUTDOWN,
+        state.getRoster().mayAccessAnyPattern(origin.service()),
         progress.map(EventCounts::of).orElse(EventCounts.ZERO));
   }
 

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.EventCounts;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -19,20 +20,27 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * The emitters that windows wait for. A retired emitter stays listed for {@link #RETENTION}; after
- * that only its event counts remain, in a total.
+ * The emitters that windows wait for. {@link RosterEntry} defines their transitions. A retired
+ * emitter stays listed for {@link #RETENTION}; after that only its event counts remain, in a total.
  */
 @Stored
 public final class Roster {
 
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
+  private static final int MAX_TOMBSTONE_COUNT = 10_000;
+
   private final Map<Long, RosterEntry> entries = new LinkedHashMap<>();
   private final SortedMap<String, TreeSet<Long>> patternIds = new TreeMap<>();
   private final SortedMap<Long, EmitterProgress> savedProgress = new TreeMap<>();
+
+  /** The shares of {@code purgedEvents} of the emitters that may return, oldest first. */
+  private final Map<Long, EmitterProgress> tombstones = new LinkedHashMap<>();
+
   private EventCounts purgedEvents = EventCounts.ZERO;
   private long version;
 
@@ -61,11 +69,16 @@ public final class Roster {
     return ids == null ? Set.of() : Set.copyOf(ids);
   }
 
+  public boolean mayAccessAnyPattern(String service) {
+    return ServicePatterns.mayAccessAny(patternIds.getOrDefault(service, new TreeSet<>()));
+  }
+
   /** Whether applying {@code update} would change the roster. */
   public boolean isChangedBy(StateCommand.UpdateRoster update) {
     return update.registrations().stream()
             .anyMatch(registration -> !entries.containsKey(registration.origin().emitterId()))
-        || update.retirements().stream().anyMatch(this::isNewRetirement)
+        || listTransitions(update).stream()
+            .anyMatch(transition -> findResult(transition).isPresent())
         || update.patterns().stream()
             .anyMatch(
                 patterns -> !getPatternIds(patterns.service()).containsAll(patterns.patternIds()));
@@ -73,7 +86,7 @@ public final class Roster {
 
   void applyUpdate(StateCommand.UpdateRoster update) {
     update.registrations().forEach(this::registerEmitter);
-    update.retirements().forEach(this::retireEmitter);
+    listTransitions(update).forEach(this::applyTransition);
     for (ServicePatterns patterns : update.patterns()) {
       patternIds
           .computeIfAbsent(patterns.service(), service -> new TreeSet<>())
@@ -89,16 +102,13 @@ public final class Roster {
       }
     }
     long cutoffMicros = EpochMicros.of(now.minus(RETENTION));
-    if (entries
-        .values()
-        .removeIf(
-            entry -> entry.retirement() != null && entry.retirement().atMicros() < cutoffMicros)) {
-      for (EmitterProgress progress : savedProgress.values()) {
-        if (!entries.containsKey(progress.emitterId())) {
-          purgedEvents = purgedEvents.plus(EventCounts.of(progress));
-        }
-      }
-      savedProgress.keySet().retainAll(entries.keySet());
+    List<RosterEntry> expired =
+        entries.values().stream()
+            .filter(
+                entry -> entry.retirement() != null && entry.retirement().atMicros() < cutoffMicros)
+            .toList();
+    if (!expired.isEmpty()) {
+      expired.forEach(this::purgeEntry);
       patternIds
           .keySet()
           .retainAll(
@@ -109,11 +119,31 @@ public final class Roster {
     }
   }
 
+  private void purgeEntry(RosterEntry entry) {
+    entries.remove(entry.getEmitterId());
+    EmitterProgress progress = savedProgress.remove(entry.getEmitterId());
+    if (progress == null) {
+      return;
+    }
+    purgedEvents = purgedEvents.plus(EventCounts.of(progress));
+    if (entry.getState() == RosterEntry.State.PRESUMED_DEAD) {
+      tombstones.put(entry.getEmitterId(), progress);
+    }
+    if (tombstones.size() > MAX_TOMBSTONE_COUNT) {
+      tombstones.remove(tombstones.keySet().iterator().next());
+    }
+  }
+
   /** Of two emitters with one instance id, the later start is evidence of the other's death. */
   private void registerEmitter(EmitterRegistration added) {
     Origin origin = added.origin();
     if (entries.containsKey(origin.emitterId())) {
       return;
+    }
+    EmitterProgress progress = tombstones.remove(origin.emitterId());
+    if (progress != null) {
+      savedProgress.put(origin.emitterId(), progress);
+      purgedEvents = purgedEvents.minus(EventCounts.of(progress));
     }
     List<EmitterRegistration> sameInstance =
         entries.values().stream()
@@ -127,28 +157,47 @@ public final class Roster {
     for (EmitterRegistration other : sameInstance) {
       if (other.startMicros() != added.startMicros()) {
         EmitterRegistration earlier = other.startMicros() < added.startMicros() ? other : added;
-        retireEmitter(
-            new Retirement(
-                earlier.origin().emitterId(),
-                Retirement.Cause.SUCCESSOR,
-                Math.max(other.startMicros(), added.startMicros())));
+        applyTransition(
+            Transition.of(
+                new Retirement(
+                    earlier.origin().emitterId(),
+                    Retirement.Cause.SUCCESSOR,
+                    Math.max(other.startMicros(), added.startMicros()))));
       }
     }
   }
 
-  private void retireEmitter(Retirement retirement) {
-    if (isNewRetirement(retirement)) {
-      entries.computeIfPresent(
-          retirement.emitterId(), (id, entry) -> new RosterEntry(entry.registration(), retirement));
-    }
+  private void applyTransition(Transition transition) {
+    findResult(transition).ifPresent(entry -> entries.put(transition.emitterId, entry));
   }
 
-  /** A final seal replaces any other evidence, because it proves that nothing was lost. */
-  private boolean isNewRetirement(Retirement retirement) {
-    RosterEntry entry = entries.get(retirement.emitterId());
-    return entry != null
-        && (entry.retirement() == null
-            || (retirement.cause() == Retirement.Cause.SHUTDOWN
-                && entry.retirement().cause() != Retirement.Cause.SHUTDOWN));
+  /** Returns empty if {@code transition} changes nothing. */
+  private Optional<RosterEntry> findResult(Transition transition) {
+    return findEntry(transition.emitterId)
+        .map(transition.function)
+        .filter(result -> !result.equals(entries.get(transition.emitterId)));
+  }
+
+  private static List<Transition> listTransitions(StateCommand.UpdateRoster update) {
+    List<Transition> transitions = new ArrayList<>();
+    for (StateCommand.ProbeAnswer answer : update.answers()) {
+      transitions.add(
+          new Transition(
+              answer.emitterId(), entry -> entry.applyProbeAnswer(answer.collectorId())));
+    }
+    update.retirements().stream().map(Transition::of).forEach(transitions::add);
+    for (EmitterRegistration registration : update.registrations()) {
+      transitions.add(
+          new Transition(
+              registration.origin().emitterId(),
+              entry -> entry.applySignOfLife(registration.aliveMicros())));
+    }
+    return transitions;
+  }
+
+  private record Transition(long emitterId, UnaryOperator<RosterEntry> function) {
+    static Transition of(Retirement retirement) {
+      return new Transition(retirement.emitterId(), entry -> entry.applyRetirement(retirement));
+    }
   }
 }

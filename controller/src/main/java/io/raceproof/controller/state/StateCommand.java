@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -58,8 +59,13 @@ public sealed interface StateCommand {
   record UpdateRoster(
       List<EmitterRegistration> registrations,
       List<Retirement> retirements,
+      List<ProbeAnswer> answers,
       List<ServicePatterns> patterns)
-      implements StateCommand {}
+      implements StateCommand {
+    public UpdateRoster {
+      answers = Objects.requireNonNullElse(answers, List.of());
+    }
+  }
 
   /**
    * Saves the counts that must outlive their collector, emitter or leader, and purges long-retired
@@ -92,6 +98,8 @@ public sealed interface StateCommand {
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
 
   record MarkAnnounced(String reportId) implements StateCommand {}
+
+  record ProbeAnswer(long emitterId, String collectorId) {}
 
   /** New occurrences of one signature. */
   record Occurrences(Signature signature, long count) {}

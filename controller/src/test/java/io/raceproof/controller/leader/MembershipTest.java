@@ -71,7 +71,8 @@ class MembershipTest {
       leader
           .getService(CollectorRegistry.class)
           .sendHeartbeat(
-              new CollectorHeartbeat(SECOND, 2, 0, List.of(), List.of(), List.of(), null));
+              new CollectorHeartbeat(
+                  SECOND, 2, 0, List.of(), List.of(), List.of(), List.of(), null));
     }
   }
 
@@ -126,7 +127,8 @@ class MembershipTest {
 
   @Test
   void epochPassesAnyThatACollectorHasSeen() throws IOException {
-    var heartbeat = new CollectorHeartbeat(FIRST, 40, 0, List.of(), List.of(), List.of(), null);
+    var heartbeat =
+        new CollectorHeartbeat(FIRST, 40, 0, List.of(), List.of(), List.of(), List.of(), null);
 
     assertThat(
             leader
@@ -227,7 +229,8 @@ class MembershipTest {
     return leader
         .getService(CollectorRegistry.class)
         .sendHeartbeat(
-            new CollectorHeartbeat(member, 0, -1, List.of(), List.of(), List.of(), status))
+            new CollectorHeartbeat(
+                member, 0, -1, List.of(), List.of(), List.of(), List.of(), status))
         .assignment();
   }
 
@@ -242,7 +245,7 @@ class MembershipTest {
         .getService(CollectorRegistry.class)
         .sendHeartbeat(
             new CollectorHeartbeat(
-                FIRST, 0, -1, List.of(registration), List.of(), List.of(), null));
+                FIRST, 0, -1, List.of(registration), List.of(), List.of(), List.of(), null));
   }
 
   private EmitterProgress createProgress(long emitterId, long sequence, long acknowledged) {
@@ -252,6 +255,7 @@ class MembershipTest {
         EpochMicros.of(leader.now),
         new EmitterLedger(acknowledged + 6, acknowledged, 1, 2, 3, 4),
         acknowledged - 10,
+        List.of(),
         List.of());
   }
 

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mapEpoch the epoch of the last map that a reply carried; 0 before the first
  * @param rosterVersion the version of the last roster that a reply carried; -1 before the first
+ * @param answeredTargets the emitters that have newly answered a probe from this collector
  * @param servicePatterns key patterns that the roster does not list yet
  * @param status present about once per second
  */
@@ -18,5 +20,10 @@ public record CollectorHeartbeat(
     long rosterVersion,
     List<EmitterRegistration> registrations,
     List<Retirement> retirements,
+    List<ProbeTarget> answeredTargets,
     List<ServicePatterns> servicePatterns,
-    @Nullable CollectorStatus status) {}
+    @Nullable CollectorStatus status) {
+  public CollectorHeartbeat {
+    answeredTargets = Objects.requireNonNullElse(answeredTargets, List.of());
+  }
+}

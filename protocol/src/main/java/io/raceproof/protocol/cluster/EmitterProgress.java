@@ -3,11 +3,15 @@ package io.raceproof.protocol.cluster;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * What an emitter's owner knows of it. Event counts cover the emitter's whole life.
+ * What an emitter's owners have seen of it. Event counts cover the emitter's whole life.
  *
- * @param analyzedEvents at most {@code ledger.acknowledged()}; the difference is pending
+ * @param ledger the emitter's latest. Analyzed events that it lists as buffered become acknowledged
+ * @param analyzedEvents the events in the batches that shards have confirmed
+ * @param missingRanges the other events before the last analyzed one, in order
  * @param unwatched totals since the current map epoch's oldest retained batch
  */
 public record EmitterProgress(
@@ -16,23 +20,44 @@ public record EmitterProgress(
     long sealedThroughMicros,
     EmitterLedger ledger,
     long analyzedEvents,
+    List<EventRange> missingRanges,
     List<UnwatchedOperation> unwatched) {
-  public EmitterProgress withAnalyzedEvents(long eventCount) {
-    return new EmitterProgress(
-        emitterId, lastSequence, sealedThroughMicros, ledger, eventCount, unwatched);
+  public EmitterProgress {
+    missingRanges = List.copyOf(Objects.requireNonNullElse(missingRanges, List.of()));
+    long movedCount =
+        Math.min(ledger.buffered(), Math.max(0, analyzedEvents - ledger.acknowledged()));
+    ledger =
+        new EmitterLedger(
+            ledger.emitted(),
+            ledger.acknowledged() + movedCount,
+            ledger.buffered() - movedCount,
+            ledger.sampledOut(),
+            ledger.dropped(),
+            ledger.refused());
   }
 
   /**
-   * Returns the newer progress. An owner that is replaying its receipts reports no analyzed events.
+   * Returns the newer progress, with the events that either has as analyzed. An owner cannot tell a
+   * batch that retention deleted from one that was lost, but a former owner has seen the first.
    */
   public EmitterProgress mergeWith(EmitterProgress later) {
-    // Within one sequence number, an owner that lacks deleted batches counts fewer as acknowledged.
-    boolean advances =
-        later.lastSequence == lastSequence
-            ? later.ledger.acknowledged() >= ledger.acknowledged()
-            : later.lastSequence > lastSequence;
-    EmitterProgress newer = advances ? later : this;
-    return newer.withAnalyzedEvents(
-        Math.min(newer.ledger.acknowledged(), Math.max(analyzedEvents, later.analyzedEvents)));
+    EmitterProgress newer = later.lastSequence >= lastSequence ? later : this;
+    List<EventRange> unseen =
+        EventRange.intersectRanges(listUnseenRanges(), later.listUnseenRanges());
+    long end = unseen.remove(unseen.size() - 1).start();
+    return new EmitterProgress(
+        emitterId,
+        newer.lastSequence,
+        newer.sealedThroughMicros,
+        newer.ledger,
+        end - EventRange.countEvents(unseen),
+        unseen,
+        newer.unwatched);
+  }
+
+  private List<EventRange> listUnseenRanges() {
+    EventRange tail =
+        new EventRange(analyzedEvents + EventRange.countEvents(missingRanges), Long.MAX_VALUE);
+    return Stream.concat(missingRanges.stream(), Stream.of(tail)).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,5 +21,13 @@ public record HeartbeatReply(@Nullable Assignment assignment) {
       ClusterMap map,
       long rosterVersion,
       List<RosterEntry> roster,
-      List<ServicePatterns> servicePatterns) {}
+      List<ServicePatterns> servicePatterns,
+      List<AssignedProbe> probes) {
+    public Assignment {
+      probes = Objects.requireNonNullElse(probes, List.of());
+    }
+  }
+
+  /** {@code answered} is whether the roster records that the target has answered this collector. */
+  public record AssignedProbe(ProbeTarget target, boolean answered) {}
 }

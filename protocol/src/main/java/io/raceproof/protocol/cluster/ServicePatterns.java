@@ -14,4 +14,9 @@ public record ServicePatterns(String service, Set<Long> patternIds) {
    * not worked yet.
    */
   public static final long STATELESS_PATTERN_ID = 1;
+
+  /** Whether the silence of a service with {@code patternIds} affects all patterns. */
+  public static boolean mayAccessAny(Set<Long> patternIds) {
+    return patternIds.isEmpty() || patternIds.size() >= MAX_PATTERN_COUNT;
+  }
 }

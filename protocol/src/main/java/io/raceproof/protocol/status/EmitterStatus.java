@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One emitter on the roster.
  *
  * @param unsealedTail whether the emitter ended without a final seal: a loss of unknown size
+ * @param affectsAllPatterns whether the key patterns of its service are unknown
  */
 public record EmitterStatus(
     String id,
@@ -20,6 +21,7 @@ public record EmitterStatus(
     @Nullable Instant sealedThrough,
     Retirement.@Nullable Cause retirementCause,
     boolean unsealedTail,
+    boolean affectsAllPatterns,
     EventCounts events) {
   /** Windows wait for a {@code SILENT} emitter until it seals or is retired. */
   public enum State {
@@ -30,5 +32,9 @@ public record EmitterStatus(
 
   public static String formatId(long emitterId) {
     return HexFormat.of().toHexDigits(emitterId);
+  }
+
+  public Instant getLastSeenAt() {
+    return sealedThrough == null ? startedAt : sealedThrough;
   }
 }

@@ -45,6 +45,19 @@ public record EventCounts(
         dropped + other.dropped);
   }
 
+  public EventCounts minus(EventCounts other) {
+    return plus(
+        new EventCounts(
+            -other.emitted,
+            -other.buffered,
+            -other.acknowledged,
+            -other.pending,
+            -other.analyzed,
+            -other.refused,
+            -other.sampledOut,
+            -other.dropped));
+  }
+
   /** Adds {@code count} acknowledged events that these counts list as buffered or not at all. */
   public EventCounts plusPending(long count) {
     long unbuffered = Math.min(count, buffered);
