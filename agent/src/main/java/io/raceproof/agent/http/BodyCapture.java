@@ -18,6 +18,7 @@ public final class BodyCapture {
 
   private byte[] content = Bytes.EMPTY.unwrap();
   private int length;
+  private int cleanLength = -1;
   private long expectedLength = -1;
   private boolean ended;
   private boolean overflowed;
@@ -70,6 +71,7 @@ public final class BodyCapture {
     length = 0;
     ended = false;
     overflowed = false;
+    cleanLength = -1;
   }
 
   public synchronized boolean isComplete() {
@@ -85,8 +87,18 @@ public final class BodyCapture {
     return content.length;
   }
 
+  /** Lets {@code redactor} learn the body's secrets. A body without any is not scanned again. */
+  synchronized void redactIfComplete(List<HttpHeader> headers, Redactor redactor) {
+    if (length > 0 && isComplete() && toBody(headers, redactor).content().unwrap() == content) {
+      cleanLength = length;
+    }
+  }
+
   /** Returns the redacted body of the message with {@code headers}. */
   synchronized HttpBody toBody(List<HttpHeader> headers, Redactor redactor) {
+    if (length == cleanLength && isComplete()) {
+      return HttpBody.of(Bytes.wrap(getContent()));
+    }
     String contentEncoding = HttpHeader.findValue(headers, "content-encoding").orElse(null);
     byte[] redacted =
         redaction != null

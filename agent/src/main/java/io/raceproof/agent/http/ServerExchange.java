@@ -158,6 +158,9 @@ public final class ServerExchange implements ContentSource {
         AgentRuntime.getProcessRedactor().createForRequest(head.method(), head.getPath());
     redactedRequestHeaders =
         head.headers().redactHeaders(redactor, EntryCredentials.Source.REQUEST_HEADER);
+    // The request names the secrets that the entry's keys and rows hold without a name.
+    var unusedUri = redactor.redactText(head.uri());
+    requestBody.redactIfComplete(redactedRequestHeaders, redactor);
     return redactor;
   }
 }

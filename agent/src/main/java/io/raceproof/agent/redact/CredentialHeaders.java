@@ -1,9 +1,11 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.Base64Format;
+import io.raceproof.payload.format.Edits;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,40 +53,56 @@ final class CredentialHeaders {
     return containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
   }
 
-  static String redact(String name, String value, Tokenizer tokenizer) {
-    byte[] text = value.getBytes(StandardCharsets.ISO_8859_1);
-    if (name.endsWith("cookie")) {
-      for (int start = 0; start < text.length; ) {
-        int semicolonIndex = value.indexOf(';', start);
-        int end = semicolonIndex < 0 ? text.length : semicolonIndex;
-        int equalsIndex = value.indexOf('=', start);
-        String cookieName = value.substring(start, Math.max(start, Math.min(equalsIndex, end)));
-        if (!containsAny(cookieName.toLowerCase(Locale.ROOT), EXEMPT_NAME_PARTS)) {
-          replaceCookie(
-              text,
-              equalsIndex >= 0 && equalsIndex < end ? equalsIndex + 1 : start,
-              end,
-              tokenizer);
-        }
-        start = name.equals("set-cookie") ? text.length : end + 1;
-      }
-    } else {
-      tokenizer.replaceText(
-          text, name.endsWith("authorization") ? value.indexOf(' ') + 1 : 0, text.length);
+  static String redactHeader(String name, String value, DocumentRedaction document) {
+    if (!name.endsWith("cookie")) {
+      int start = name.endsWith("authorization") ? value.indexOf(' ') + 1 : 0;
+      String secret = value.substring(start);
+      return value.substring(0, start)
+          + (value.regionMatches(true, 0, "Basic ", 0, 6)
+              ? replaceBasicPassword(secret, document)
+              : replaceText(secret, document));
     }
-    return new String(text, StandardCharsets.ISO_8859_1);
+    String[] cookies = value.split(";", -1);
+    for (int index = 0; index < (name.equals("set-cookie") ? 1 : cookies.length); index++) {
+      String prefix = cookies[index].substring(0, cookies[index].indexOf('=') + 1);
+      if (!containsAny(prefix.toLowerCase(Locale.ROOT), EXEMPT_NAME_PARTS)) {
+        String secret = cookies[index].substring(prefix.length());
+        String sessionId = decodeSessionId(secret);
+        cookies[index] =
+            prefix
+                + (sessionId == null
+                    ? replaceText(secret, document)
+                    : encodeBase64(replaceText(sessionId, document)));
+      }
+    }
+    return String.join(";", cookies);
   }
 
-  private static void replaceCookie(byte[] text, int start, int end, Tokenizer tokenizer) {
-    String sessionId =
-        decodeSessionId(new String(text, start, end - start, StandardCharsets.ISO_8859_1));
-    if (sessionId == null) {
-      tokenizer.replaceText(text, start, end);
-    } else {
-      byte[] token = sessionId.getBytes(StandardCharsets.ISO_8859_1);
-      tokenizer.replaceText(token, 0, token.length);
-      System.arraycopy(Base64.getEncoder().encode(token), 0, text, start, end - start);
+  /** A user name is treated as it is in keys and rows. Without a password, it is an API key. */
+  private static String replaceBasicPassword(String encoded, DocumentRedaction document) {
+    byte[] text = encoded.getBytes(StandardCharsets.ISO_8859_1);
+    byte[] pair = Base64Format.decodeText(text, 0, text.length);
+    if (pair == null) {
+      return replaceText(encoded, document);
     }
+    int colonIndex = Ascii.findText(pair, 0, pair.length, ":");
+    int userEnd = pair.length - colonIndex > 2 ? colonIndex : 0;
+    Edits edits = new Edits(pair, 0, pair.length);
+    edits.replaceRange(0, userEnd, document.redactRange(Sensitivity.LINK, pair, 0, userEnd));
+    edits.replaceRange(
+        userEnd, pair.length, new TextRedaction(document, pair, userEnd, pair.length).replaceAll());
+    return Base64.getEncoder().encodeToString(edits.buildResult());
+  }
+
+  private static String replaceText(String secret, DocumentRedaction document) {
+    byte[] text = secret.getBytes(StandardCharsets.ISO_8859_1);
+    return new String(
+        new TextRedaction(document, text, 0, text.length).replaceAll(),
+        StandardCharsets.ISO_8859_1);
+  }
+
+  private static String encodeBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.ISO_8859_1));
   }
 
   static boolean containsAny(String name, String[] parts) {

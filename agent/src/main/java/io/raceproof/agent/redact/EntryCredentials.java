@@ -2,7 +2,10 @@ package io.raceproof.agent.redact;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.net.URLDecoder;
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.Edits;
+import io.raceproof.payload.format.PercentEncoding;
+import io.raceproof.payload.token.Shapes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -10,17 +13,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The opaque credentials that one entry has received or issued so far, with their tokens. A service
- * stores and looks up a session id or API key, so the store's keys and values need its token too.
- * Thread-safe.
+ * The secrets and personal data that one entry has received or issued so far, with their tokens. A
+ * service stores and looks up a session id or phone number, so keys and unnamed values need its
+ * token too. The shorter a secret is, the more exactly it must be delimited there. Thread-safe.
  */
 public final class EntryCredentials {
+  /** A shorter number could equal an unrelated amount or id by chance. */
+  static final int MIN_UNIQUE_LENGTH = 9;
 
-  /** A shorter value could occur in unrelated data by chance. */
-  private static final int MIN_LENGTH = 16;
+  private static final int MIN_LENGTH = 3;
+  private static final int MIN_WORD_LENGTH = 6;
+  private static final int MAX_LENGTH = 1024;
+  private static final int MAX_BYTES_PER_SOURCE = 4096;
+  private static final int OVERHEAD_BYTES = 96;
+  private static final int FILTER_WORD_COUNT = 16;
+  private static final String HEADER_SEPARATORS = " ;,=\"&:\\";
 
-  private static final int MAX_COUNT = 64;
-  private static final String SEPARATORS = " ;,=\"&:\\";
+  /** An instance without capacity. */
+  static final EntryCredentials NONE = new EntryCredentials("");
+
+  static {
+    Arrays.fill(NONE.bytesBySource, MAX_BYTES_PER_SOURCE);
+  }
 
   private final String path;
 
@@ -29,18 +43,36 @@ public final class EntryCredentials {
 
   private volatile List<Credential> credentials = List.of();
 
-  /** Where a credential was found. */
+  /** One bit for the first three bytes of each secret; null while there is none. */
+  private volatile long @Nullable [] prefixFilter;
+
+  private final int[] bytesBySource = new int[Source.COUNT];
+
+  /** Where a credential was found. Each has its own capacity, so that none displaces another. */
   public enum Source {
-    REQUEST_HEADER,
-    RESPONSE_HEADER,
-    /** A field named like a token, whose value may also be a counter. */
-    FIELD
+    REQUEST_HEADER(0),
+    RESPONSE_HEADER(1),
+    /** A long secret under a name, which the entry may have generated from its random values. */
+    FIELD(2),
+    /** Any other value under a sensitive name. */
+    DATA(3),
+    SHAPE(4);
+
+    private static final int COUNT = 5;
+
+    private final int index;
+
+    Source(int index) {
+      this.index = index;
+    }
   }
 
   /** {@code secret} and {@code token} have equal lengths, and one character for each byte. */
   record Credential(String secret, String token, Source source) {}
 
-  /** A value that {@code path} contains is an id, which other requests record unchanged. */
+  /**
+   * A header's value that {@code path} contains is an id, which other requests record unchanged.
+   */
   EntryCredentials(String path) {
     this.path = path;
     fetched = null;
@@ -52,127 +84,197 @@ public final class EntryCredentials {
     path = "";
   }
 
-  /** Adds the parts of a header's {@code value} that differ in its redacted form. */
+  /** Adds the long parts of a header's {@code value} that differ in its redacted form. */
   public void addHeader(String value, String redactedValue, Source source) {
-    if (value.length() == redactedValue.length()) {
-      byte[] redacted = redactedValue.getBytes(ISO_8859_1);
-      addDifferences(value.getBytes(ISO_8859_1), redacted, source, redacted);
+    byte[] text = value.getBytes(ISO_8859_1);
+    for (int start = 0; start < text.length && text.length == redactedValue.length(); ) {
+      int end = Ascii.findAny(text, start, text.length, HEADER_SEPARATORS);
+      if (end - start >= Sensitivity.MIN_TOKEN_LENGTH
+          && !value.regionMatches(start, redactedValue, start, end - start)
+          && !path.contains(value.substring(start, end))) {
+        addValue(
+            text, start, end, redactedValue.substring(start, end).getBytes(ISO_8859_1), source);
+      }
+      start = end + 1;
     }
   }
 
-  /**
-   * Adds the credentials among the parts in which {@code tokenized} differs from {@code original}.
-   * Returns {@code redacted} with their tokens, including those beyond the capacity.
-   */
-  byte[] addDifferences(byte[] original, byte[] tokenized, Source source, byte[] redacted) {
-    byte[] result = redacted;
-    int length = original.length;
-    for (int end = 0; tokenized != original && end < length; ) {
-      int offset = Arrays.mismatch(original, end, length, tokenized, end, length);
-      if (offset < 0) {
-        break;
-      }
-      int start = end + offset;
-      end = start + 1;
-      while (start > 0 && !isSeparator(original[start - 1])) {
-        start--;
-      }
-      while (end < length && !isSeparator(original[end])) {
-        end++;
-      }
-      String secret = new String(original, start, end - start, ISO_8859_1);
-      if (isOpaque(secret, source) && !JsonWebTokens.isRedactedToken(tokenized, start, end)) {
-        addWithDecodedForms(
-            new Credential(secret, new String(tokenized, start, end - start, ISO_8859_1), source));
-        result = result == redacted ? redacted.clone() : result;
-        System.arraycopy(tokenized, start, result, start, end - start);
+  void addValue(byte[] text, int start, int end, byte[] token, Source source) {
+    int length = end - start;
+    // Three digits equal some quantity too often.
+    if (length == token.length
+        && length >= (Ascii.isDigit(text[start]) ? MIN_LENGTH + 1 : MIN_LENGTH)
+        && length <= MAX_LENGTH
+        && hasCapacity(source)
+        && JsonWebTokens.matchToken(text, start, end) != end) {
+      addWithOtherForms(
+          new Credential(
+              new String(text, start, length, ISO_8859_1), new String(token, ISO_8859_1), source));
+    }
+  }
+
+  /** Also adds the forms to which services decode or normalize the secret. */
+  void addWithOtherForms(Credential credential) {
+    if (fetched != null) {
+      fetched.addCredential(credential);
+      return;
+    } else if (!hasCapacity(credential.source)) {
+      return;
+    }
+    addCredential(credential);
+    byte[] secret = credential.secret.getBytes(ISO_8859_1);
+    byte[] token = credential.token.getBytes(ISO_8859_1);
+    int length = secret.length;
+    if (CredentialHeaders.decodeSessionId(credential.secret) != null) {
+      addForm(Base64.getDecoder().decode(secret), Base64.getDecoder().decode(token), credential);
+    } else if (PercentEncoding.hasEscape(secret, 0, length)) {
+      addForm(
+          PercentEncoding.decodeText(secret, 0, length, false),
+          PercentEncoding.decodeText(token, 0, length, false),
+          credential);
+    } else if (Shapes.countDigits(secret, 0, length) >= MIN_UNIQUE_LENGTH) {
+      addForm(
+          Shapes.removePunctuation(secret, 0, length),
+          Shapes.removePunctuation(token, 0, length),
+          credential);
+    }
+  }
+
+  private void addForm(byte[] secret, byte[] token, Credential original) {
+    if (secret.length == token.length && secret.length >= MIN_UNIQUE_LENGTH) {
+      addCredential(
+          new Credential(
+              new String(secret, ISO_8859_1), new String(token, ISO_8859_1), original.source));
+    }
+  }
+
+  private synchronized boolean hasCapacity(Source source) {
+    return bytesBySource[source.index] < MAX_BYTES_PER_SOURCE;
+  }
+
+  private synchronized void addCredential(Credential added) {
+    for (Credential credential : credentials) {
+      if (credential.secret.equals(added.secret)) {
+        return;
       }
     }
-    return result;
+    bytesBySource[added.source.index] += OVERHEAD_BYTES + 2 * added.secret.length();
+    List<Credential> extended = new ArrayList<>(credentials);
+    extended.add(added);
+    credentials = extended;
+    long[] previous = prefixFilter;
+    long[] filter = previous == null ? new long[FILTER_WORD_COUNT] : previous.clone();
+    int bit = hashPrefix(added.secret.getBytes(ISO_8859_1), 0);
+    filter[bit / Long.SIZE] |= 1L << bit;
+    prefixFilter = filter;
+  }
+
+  private static int hashPrefix(byte[] text, int index) {
+    return ((text[index] << 16 ^ text[index + 1] << 8 ^ text[index + 2]) * 0x9e3779b1) >>> 22;
   }
 
   List<Credential> getCredentials() {
     return credentials;
   }
 
-  /** Whether a credential was found after the entry's start, so that earlier events may hold it. */
-  public boolean hasLateCredentials() {
-    List<Credential> current = credentials;
-    return !current.isEmpty() && current.get(current.size() - 1).source != Source.REQUEST_HEADER;
-  }
-
-  boolean isEmpty() {
-    return credentials.isEmpty();
-  }
-
-  /** Returns {@code redacted} with a token wherever {@code original} has a credential. */
-  byte[] replaceOccurrences(byte[] original, byte[] redacted) {
-    if (credentials.isEmpty() || original.length < MIN_LENGTH) {
-      return redacted;
+  public synchronized int estimateBytes() {
+    int total = 0;
+    for (int byteCount : bytesBySource) {
+      total += byteCount;
     }
-    String text = new String(original, ISO_8859_1);
-    byte[] result = redacted;
+    return total;
+  }
+
+  /**
+   * Whether a secret may have been found after the entry's start, so that earlier events hold it.
+   */
+  public synchronized boolean hasLateCredentials() {
+    return estimateBytes() > bytesBySource[Source.REQUEST_HEADER.index];
+  }
+
+  /** Whether the entry may have computed a secret from its random values. */
+  synchronized boolean hasIssuableCredentials() {
+    return bytesBySource[Source.RESPONSE_HEADER.index] + bytesBySource[Source.FIELD.index] > 0;
+  }
+
+  boolean mayOccurIn(byte[] text, int start, int end) {
+    long[] filter = prefixFilter;
+    for (int index = start; filter != null && index <= end - MIN_LENGTH; index++) {
+      if (containsPrefix(filter, text, index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean containsPrefix(long[] filter, byte[] text, int index) {
+    int bit = hashPrefix(text, index);
+    return (filter[bit / Long.SIZE] & (1L << bit)) != 0;
+  }
+
+  /** Returns the token of the secret that is the whole range. */
+  byte @Nullable [] findToken(byte[] text, int start, int end) {
+    if (end - start >= MIN_LENGTH && mayOccurIn(text, start, start + MIN_LENGTH)) {
+      for (Credential credential : credentials) {
+        if (credential.secret.length() == end - start
+            && Ascii.hasPrefix(text, start, end, credential.secret)) {
+          return credential.token.getBytes(ISO_8859_1);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the token of the longest secret that occurs at {@code index} of the range. */
+  byte @Nullable [] matchToken(byte[] text, int start, int index, int end) {
+    long[] filter = prefixFilter;
+    if (filter == null || end - index < MIN_LENGTH || !containsPrefix(filter, text, index)) {
+      return null;
+    }
+    String token = "";
     for (Credential credential : credentials) {
-      String secret = credential.secret;
-      for (int index = text.indexOf(secret);
-          index >= 0;
-          index = text.indexOf(secret, index + secret.length())) {
-        result = result == original ? original.clone() : result;
-        System.arraycopy(credential.token.getBytes(ISO_8859_1), 0, result, index, secret.length());
+      int matchEnd = index + credential.secret.length();
+      if (credential.token.length() > token.length()
+          && Ascii.hasPrefix(text, index, end, credential.secret)
+          && isDelimited(
+              credential.secret,
+              index > start ? text[index - 1] : 0,
+              matchEnd < end ? text[matchEnd] : 0)) {
+        token = credential.token;
       }
     }
-    return result;
+    return token.isEmpty() ? null : token.getBytes(ISO_8859_1);
   }
 
-  private static boolean isSeparator(byte character) {
-    return (character >= 0 && character < ' ') || SEPARATORS.indexOf(character) >= 0;
-  }
-
-  private boolean isOpaque(String value, Source source) {
-    return value.length() >= MIN_LENGTH
-        && !path.contains(value)
-        && (source != Source.FIELD || value.chars().anyMatch(Character::isLetter));
-  }
-
-  void addWithDecodedForms(Credential credential) {
-    if (fetched != null) {
-      fetched.addCredential(credential);
-      return;
+  private static boolean isDelimited(String secret, int previous, int next) {
+    boolean address = secret.indexOf('@') > 0;
+    if (secret.length() >= Sensitivity.MIN_TOKEN_LENGTH && !address) {
+      return true;
+    } else if (Ascii.isAlphanumeric(previous) || Ascii.isAlphanumeric(next)) {
+      return false;
     }
-    addCredential(credential);
-    String sessionId = CredentialHeaders.decodeSessionId(credential.secret);
-    if (sessionId != null) {
-      addCredential(
-          new Credential(
-              sessionId,
-              new String(Base64.getDecoder().decode(credential.token), ISO_8859_1),
-              credential.source));
-    } else if (credential.secret.contains("%")) {
-      try {
-        addCredential(
-            new Credential(
-                URLDecoder.decode(credential.secret, ISO_8859_1),
-                URLDecoder.decode(credential.token, ISO_8859_1),
-                credential.source));
-      } catch (IllegalArgumentException expected) {
-        // The percent sign starts no escape, so there is no decoded form.
+    // A plain word may also be a key's prefix or a column, so only a name in a sentence counts.
+    return secret.chars().allMatch(Ascii::isLetter)
+        ? (previous == ' ' || next == ' ')
+            && Ascii.isUpperCase(secret.charAt(0))
+            && !Ascii.isUpperCase(secret.charAt(1))
+        : secret.length() >= MIN_WORD_LENGTH;
+  }
+
+  /**
+   * Replaces secrets in content that is already redacted, and keeps its length. A short secret
+   * could equal a token, a length or an amount there, so it stays.
+   */
+  byte[] replaceOccurrences(byte[] content) {
+    Edits edits = new Edits(content, 0, content.length);
+    for (int index = 0; index < content.length; index++) {
+      byte[] token = matchToken(content, 0, index, content.length);
+      if (token != null && token.length >= MIN_WORD_LENGTH) {
+        edits.replaceRange(index, index + token.length, token);
+        index += token.length - 1;
       }
     }
-  }
-
-  /** Each source has its own capacity, so that many cookies cannot displace an issued token. */
-  private synchronized void addCredential(Credential added) {
-    int sourceCount = 0;
-    for (Credential credential : credentials) {
-      if (credential.secret.equals(added.secret)) {
-        return;
-      }
-      sourceCount += credential.source == added.source ? 1 : 0;
-    }
-    if (sourceCount < MAX_COUNT) {
-      List<Credential> extended = new ArrayList<>(credentials);
-      extended.add(added);
-      credentials = extended;
-    }
+    byte[] replaced = edits.buildResult();
+    return replaced == null ? content : replaced;
   }
 }

@@ -71,12 +71,12 @@ public final class EventScrubber {
   }
 
   private Bytes scrubBytes(Bytes content) {
-    return Bytes.wrap(credentials.replaceOccurrences(content.unwrap(), content.unwrap()));
+    return Bytes.wrap(credentials.replaceOccurrences(content.unwrap()));
   }
 
   private String scrubText(String text) {
     byte[] original = text.getBytes(UTF_8);
-    byte[] scrubbed = credentials.replaceOccurrences(original, original);
+    byte[] scrubbed = credentials.replaceOccurrences(original);
     return scrubbed == original ? text : new String(scrubbed, UTF_8);
   }
 
@@ -96,6 +96,9 @@ public final class EventScrubber {
 
   /** Replaces or omits the random values from which a credential could be computed. */
   private Bytes scrubValues(Bytes encoded) {
+    if (!credentials.hasIssuableCredentials()) {
+      return encoded;
+    }
     List<ConsumedValue> values = new ArrayList<>(ConsumedValue.decodeAll(encoded));
     int randomBitCount = 0;
     for (int index = 0; index < values.size(); index++) {

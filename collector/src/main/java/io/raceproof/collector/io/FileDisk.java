@@ -1,6 +1,7 @@
 package io.raceproof.collector.io;
 
 import io.raceproof.collector.platform.Disk;
+import io.raceproof.protocol.io.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -30,7 +31,7 @@ public final class FileDisk implements Disk, Closeable {
   private boolean directorySynced;
 
   public FileDisk(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory.toAbsolutePath());
+    this.directory = PrivateFiles.createDirectory(directory.toAbsolutePath());
     syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
     lockChannel =
         FileChannel.open(
@@ -110,7 +111,7 @@ public final class FileDisk implements Disk, Closeable {
     if (openChannel == null || openSegmentId != segmentId) {
       closeSegment();
       openChannel =
-          FileChannel.open(
+          PrivateFiles.openChannel(
               getPath(segmentId), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
       openSegmentId = segmentId;
       directorySynced = false;

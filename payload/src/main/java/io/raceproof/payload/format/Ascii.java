@@ -74,4 +74,13 @@ public final class Ascii {
     }
     return index;
   }
+
+  /** Returns the end of the run of letters, digits and {@code punctuation} at {@code start}. */
+  public static int skipAlphanumeric(byte[] text, int start, int end, String punctuation) {
+    int index = start;
+    while (index < end && (isAlphanumeric(text[index]) || punctuation.indexOf(text[index]) >= 0)) {
+      index++;
+    }
+    return index;
+  }
 }

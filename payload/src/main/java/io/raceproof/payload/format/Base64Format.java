@@ -30,13 +30,25 @@ public final class Base64Format {
             && !Ascii.isBinary(content, 0, content.length));
   }
 
+  /** Whether the 8 bytes at {@code start} encode printable ASCII or a binary format's header. */
+  public static boolean startsReadableContent(byte[] text, int start) {
+    // The encodings of printable ASCII start with I to f, that of gzip with H, and Java's with r.
+    boolean possible = (text[start] >= 'H' && text[start] <= 'f') || text[start] == 'r';
+    byte[] prefix = possible ? decodeText(text, start, start + MIN_LENGTH) : null;
+    if (prefix == null) {
+      return false;
+    }
+    int printableCount = 0;
+    for (byte character : prefix) {
+      printableCount += character >= ' ' ? 1 : 0;
+    }
+    return printableCount == prefix.length
+        || Format.detectByPrefix(prefix, 0, prefix.length) != null;
+  }
+
   /** Returns null if the range is not Base64. */
   public static byte @Nullable [] decodeText(byte[] text, int start, int end) {
-    int dataEnd = start;
-    while (dataEnd < end
-        && (Ascii.isAlphanumeric(text[dataEnd]) || "+/-_".indexOf(text[dataEnd]) >= 0)) {
-      dataEnd++;
-    }
+    int dataEnd = Ascii.skipAlphanumeric(text, start, end, "+/-_");
     int paddingLength = (start - dataEnd) & 3;
     boolean padded =
         end - dataEnd == paddingLength

@@ -38,20 +38,25 @@ final class FormFormat {
       int pairEnd = Ascii.findText(text, index, end, "&");
       int nameEnd = Ascii.findText(text, index, pairEnd, "=");
       byte[] name = PercentEncoding.decodeText(text, index, nameEnd, true);
-      edits.replaceRange(index, nameEnd, encodeText(visitor.visitName(name, 0, name.length)));
+      replaceComponent(edits, text, index, nameEnd, visitor.visitName(name, 0, name.length));
       int valueStart = Math.min(nameEnd + 1, pairEnd);
       byte[] value = PercentEncoding.decodeText(text, valueStart, pairEnd, true);
-      edits.replaceRange(
+      replaceComponent(
+          edits,
+          text,
           valueStart,
           pairEnd,
-          encodeText(visitor.visitValue(ValueType.STRING, value, 0, value.length)));
+          visitor.visitValue(ValueType.STRING, value, 0, value.length));
       index = pairEnd + 1;
     }
     visitor.endContainer();
     return edits.buildResult();
   }
 
-  private static byte @Nullable [] encodeText(byte @Nullable [] content) {
-    return content == null ? null : PercentEncoding.encodeText(content, true);
+  private static void replaceComponent(
+      Edits edits, byte[] text, int start, int end, byte @Nullable [] content) {
+    if (content != null) {
+      edits.replaceRange(start, end, PercentEncoding.encodeLike(content, text, start, end, true));
+    }
   }
 }

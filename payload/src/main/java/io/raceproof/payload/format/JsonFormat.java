@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.raceproof.payload.format.DocumentVisitor.ValueType;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a sequence of JSON values. It allocates only for strings with escapes. */
@@ -146,7 +148,8 @@ final class JsonFormat {
       replacement = visitString(name, bytes, start, close);
     }
     if (replacement != null) {
-      edits.replaceRange(start, close, encodeString(replacement));
+      edits.replaceRange(
+          start, close, encodeString(replacement, escaped ? listEscapes(start, close) : Map.of()));
     }
     index = close + 1;
     return true;
@@ -203,17 +206,37 @@ final class JsonFormat {
     return unit;
   }
 
-  private static byte[] encodeString(byte[] content) {
+  /** Returns how the string spells ASCII punctuation, which its producer would spell so again. */
+  private Map<Integer, String> listEscapes(int start, int close) {
+    Map<Integer, String> escapes = new HashMap<>();
+    for (int position = start; position < close; position++) {
+      if (text[position] == '\\') {
+        int unit = readCodeUnit(position, close);
+        if (unit >= 0 && unit < 0x80 && !Ascii.isAlphanumeric(unit)) {
+          escapes.put(unit, new String(text, position, 6, UTF_8));
+        } else if (text[position + 1] == '/') {
+          escapes.put((int) '/', "\\/");
+        }
+        position++;
+      }
+    }
+    return escapes;
+  }
+
+  private static byte[] encodeString(byte[] content, Map<Integer, String> originalEscapes) {
     ByteArrayOutputStream encoded = new ByteArrayOutputStream(content.length);
     int copiedEnd = 0;
     for (int position = 0; position < content.length; position++) {
       byte character = content[position];
-      if (character == '"' || character == '\\' || (character & 0xe0) == 0) {
+      String escape = originalEscapes.get((int) character);
+      if (escape == null && (character == '"' || character == '\\' || (character & 0xe0) == 0)) {
         int code = ESCAPED_CHARACTERS.indexOf(character);
-        String escape =
+        escape =
             code >= 0
                 ? "\\" + ESCAPE_CODES.charAt(code)
                 : "\\u00" + HexFormat.of().toHexDigits(character);
+      }
+      if (escape != null) {
         encoded.write(content, copiedEnd, position - copiedEnd);
         encoded.writeBytes(escape.getBytes(UTF_8));
         copiedEnd = position + 1;

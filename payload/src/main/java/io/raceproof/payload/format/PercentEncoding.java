@@ -1,5 +1,6 @@
 package io.raceproof.payload.format;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -9,7 +10,7 @@ public final class PercentEncoding {
   private PercentEncoding() {}
 
   /** Whether a percent sign and two hexadecimal digits are at {@code index}. */
-  public static boolean isEscape(byte[] text, int index, int end) {
+  private static boolean isEscape(byte[] text, int index, int end) {
     return text[index] == '%'
         && index + 2 < end
         && HexFormat.isHexDigit(text[index + 1])
@@ -32,18 +33,57 @@ public final class PercentEncoding {
     return length == decoded.length ? decoded : Arrays.copyOf(decoded, length);
   }
 
+  public static boolean hasEscape(byte[] text, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (isEscape(text, index, end)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Encodes {@code content}, keeping the spelling of each byte that {@code original} shares. */
+  public static byte[] encodeLike(
+      byte[] content, byte[] original, int start, int end, boolean form) {
+    byte[] decoded = decodeText(original, start, end, form);
+    if (decoded.length != content.length) {
+      return encodeText(content, form);
+    }
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream(end - start);
+    for (int index = start, position = 0; index < end; position++) {
+      int width = isEscape(original, index, end) ? 3 : 1;
+      if (content[position] == decoded[position]) {
+        encoded.write(original, index, width);
+      } else if (width == 1 && isUnreserved(content[position])) {
+        encoded.write(content[position]);
+      } else {
+        encoded.writeBytes(formatEscape(content[position]).getBytes(StandardCharsets.US_ASCII));
+      }
+      index += width;
+    }
+    return encoded.toByteArray();
+  }
+
   /** Escapes all but RFC 3986's unreserved characters. */
-  public static byte[] encodeText(byte[] content, boolean form) {
+  private static byte[] encodeText(byte[] content, boolean form) {
     StringBuilder encoded = new StringBuilder(content.length);
     for (byte character : content) {
-      if (Ascii.isAlphanumeric(character) || "-._~".indexOf(character) >= 0) {
+      if (isUnreserved(character)) {
         encoded.append((char) character);
       } else if (form && character == ' ') {
         encoded.append('+');
       } else {
-        encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(character));
+        encoded.append(formatEscape(character));
       }
     }
     return encoded.toString().getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private static String formatEscape(byte character) {
+    return "%" + HexFormat.of().withUpperCase().toHexDigits(character);
+  }
+
+  private static boolean isUnreserved(byte character) {
+    return Ascii.isAlphanumeric(character) || "-._~".indexOf(character) >= 0;
   }
 }

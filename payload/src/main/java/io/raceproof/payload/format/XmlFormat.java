@@ -169,7 +169,9 @@ final class XmlFormat {
     if (replacement != null) {
       String encoded = new String(replacement, ISO_8859_1).replace("&", "&amp;");
       for (Map.Entry<String, String> entity : ENTITIES.entrySet()) {
-        if (!entity.getValue().equals("&")) {
+        // A character that the original has unescaped needs no escape here.
+        if (!entity.getValue().equals("&")
+            && Ascii.findText(text, start, close, entity.getValue()) == close) {
           encoded = encoded.replace(entity.getValue(), entity.getKey());
         }
       }

@@ -6,11 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Reads Java-serialized values without their classes. Spring's Redis cache, {@code RedisTemplate}
@@ -19,9 +16,6 @@ import java.util.function.Predicate;
 public final class JavaSerialization {
   private static final byte[] HEADER = {(byte) 0xac, (byte) 0xed, 0, 5};
   private static final long MAX_EXPANSION_FACTOR = 16;
-
-  /** The bytes {@code [start, end)} of a stream. */
-  public record Range(int start, int end) {}
 
   private JavaSerialization() {}
 
@@ -79,34 +73,5 @@ public final class JavaSerialization {
         | ArithmeticException malformed) {
       return value;
     }
-  }
-
-  /** Finds the string values of the fields and map keys that {@code nameFilter} accepts. */
-  public static Set<Range> findStrings(byte[] stream, Predicate<String> nameFilter) {
-    ObjectStreamParser parser = new ObjectStreamParser(stream);
-    try {
-      parser.readRoot();
-    } catch (IOException malformed) {
-      // The objects before the error are still searched.
-    }
-    Set<Range> ranges = new HashSet<>();
-    for (SerializedObject object : parser.listObjects()) {
-      object.fields.forEach(
-          (name, value) -> {
-            if (value instanceof StringValue string && nameFilter.test(name)) {
-              ranges.add(new Range(string.start(), string.end()));
-            }
-          });
-      for (int index = object.annotations.size() - 1;
-          index > 0 && object.className.endsWith("Map");
-          index -= 2) {
-        if (object.annotations.get(index - 1) instanceof StringValue key
-            && object.annotations.get(index) instanceof StringValue string
-            && nameFilter.test(key.text())) {
-          ranges.add(new Range(string.start(), string.end()));
-        }
-      }
-    }
-    return ranges;
   }
 }

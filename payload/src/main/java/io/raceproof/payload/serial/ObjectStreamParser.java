@@ -48,14 +48,6 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     streamLength = stream.length;
   }
 
-  /** Returns every object read so far, including incomplete ones after a failure. */
-  List<SerializedObject> listObjects() {
-    return handles.stream()
-        .filter(SerializedObject.class::isInstance)
-        .map(SerializedObject.class::cast)
-        .toList();
-  }
-
   List<StreamValue> listValues() {
     try {
       readRoot();
@@ -227,9 +219,8 @@ final class ObjectStreamParser implements ObjectStreamConstants {
   }
 
   private StringValue readString(long length, int lengthWidth) throws IOException {
-    int start = streamLength - input.available();
     Bytes encoded = readBlock(length, lengthWidth);
-    StringValue string = new StringValue(encoded.toUtf8(), start, start + encoded.length());
+    StringValue string = new StringValue(encoded.toUtf8());
     valuesByHandle.put(string, valuesByHandle.remove(encoded));
     return addHandle(string);
   }

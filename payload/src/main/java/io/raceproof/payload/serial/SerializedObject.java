@@ -17,8 +17,7 @@ final class SerializedObject {
   /** What the class's {@code writeObject} or {@code writeExternal} wrote after the fields. */
   final List<@Nullable Object> annotations = new ArrayList<>();
 
-  /** A string whose encoded characters occupy {@code [start, end)} of the stream. */
-  record StringValue(String text, int start, int end) {}
+  record StringValue(String text) {}
 
   SerializedObject(String className) {
     this.className = className;

@@ -4,7 +4,7 @@ import io.raceproof.protocol.codec.Hashing;
 
 /**
  * Generalizes a key or URL path by replacing its ids with {@code {}}. A pure function of the text,
- * so that every process infers the same pattern. An id made only of letters is not recognized.
+ * so that every process infers the same pattern. An id that is a word is not recognized.
  */
 public final class KeyPattern {
   public static final String PLACEHOLDER = "{}";
@@ -12,6 +12,7 @@ public final class KeyPattern {
   private static final String SEGMENT_DELIMITERS = ":/|#=&?,; ";
   private static final int MAX_WORD_SEGMENT_LENGTH = 40;
   private static final int MIN_HEX_ID_LENGTH = 8;
+  private static final int MIN_RANDOM_ID_LENGTH = 20;
   private static final int MIN_WORD_LENGTH = 3;
 
   private KeyPattern() {}
@@ -101,14 +102,22 @@ public final class KeyPattern {
 
   private static boolean containsId(String key, int start, int end) {
     boolean hexadecimal = end - start >= MIN_HEX_ID_LENGTH;
+    int capitalCount = 0;
     for (int index = start; index < end; index++) {
       char character = key.charAt(index);
       if ((character >= '0' && character <= '9') || character == '\\') {
         return true;
       }
       hexadecimal = hexadecimal && Character.digit(character, 16) >= 0;
+      capitalCount += character >= 'A' && character <= 'Z' ? 1 : 0;
     }
-    return hexadecimal || end - start > MAX_WORD_SEGMENT_LENGTH;
+    // Random letters have more capitals than camel case has, and fewer than a constant has.
+    int length = end - start;
+    boolean random =
+        length >= MIN_RANDOM_ID_LENGTH
+            && capitalCount * 10 > length * 3
+            && capitalCount * 10 < length * 7;
+    return hexadecimal || random || end - start > MAX_WORD_SEGMENT_LENGTH;
   }
 
   private static int skipLeadingWords(String key, int start, int end) {

@@ -1,6 +1,7 @@
 package io.raceproof.sandbox.router;
 
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.raceproof.payload.format.Compression;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.gate.ReplayEnvironment;
@@ -9,17 +10,16 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.sandbox.router.Http2Connection.Message;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.zip.GZIPInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,11 +153,15 @@ final class GrpcTransport {
     if (frame.length <= FRAME_HEADER_BYTES) {
       return HttpBody.of(Bytes.EMPTY);
     }
-    InputStream content =
-        new ByteArrayInputStream(frame, FRAME_HEADER_BYTES, frame.length - FRAME_HEADER_BYTES);
-    try (InputStream decoded = frame[0] == 0 ? content : new GZIPInputStream(content)) {
-      return HttpBody.of(Bytes.wrap(decoded.readAllBytes()));
+    byte[] content =
+        frame[0] == 0
+            ? Arrays.copyOfRange(frame, FRAME_HEADER_BYTES, frame.length)
+            : Compression.GZIP.decompressBytes(frame, FRAME_HEADER_BYTES, frame.length);
+    if (content == null) {
+      throw new IOException(
+          "a gRPC message is not gzip of at most " + Compression.MAX_DECOMPRESSED_BYTES + " bytes");
     }
+    return HttpBody.of(Bytes.wrap(content));
   }
 
   private static void writeFrame(Bytes content, Message message) {

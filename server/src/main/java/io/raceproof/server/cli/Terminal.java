@@ -2,11 +2,13 @@ package io.raceproof.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.document.Document;
 import io.raceproof.server.document.TextRenderer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
 /**
@@ -48,8 +50,12 @@ final class Terminal {
   }
 
   static void writeFile(Path file, byte[] content) throws IOException {
-    Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-    Files.write(file, content);
+    if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      // A link, pipe or device must not be replaced.
+      Files.write(file, content);
+    } else {
+      PrivateFiles.writeFile(file, content);
+    }
     printProgress("wrote " + file);
   }
 }

@@ -16,6 +16,7 @@ import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
@@ -132,7 +133,7 @@ public final class Node implements AutoCloseable {
             new Controller.Options(
                 options.member().id(),
                 options.controllers(),
-                options.dataDirectory().resolve("controller")),
+                PrivateFiles.createDirectory(options.dataDirectory().resolve("controller"))),
             client,
             configuration::getConfiguration);
     components.push(controller);

@@ -4,7 +4,6 @@ import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.http.BodyCapture;
-import io.raceproof.agent.redact.ProtobufRedaction;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.payload.protobuf.MessageSchema;
 import java.io.IOException;
@@ -40,8 +39,7 @@ final class MessageType {
       return;
     }
     MessageSchema schema = TYPES.computeIfAbsent(marshaller, MessageType::new).schema;
-    body.setRedaction(
-        (content, redactor) -> new ProtobufRedaction(schema, redactor).redactBody(content));
+    body.setRedaction((content, redactor) -> redactor.redactMessage(schema, content));
     try (InputStream stream = marshaller.stream(message)) {
       byte[] content = stream.readAllBytes();
       body.append(content, 0, content.length);

@@ -56,7 +56,7 @@ final class SqlRedaction {
       String label = labels.get(index);
       values.add(
           redactValue(
-              resolved && !redactor.isRedactedField(label)
+              resolved && !redactor.isSensitiveField(label)
                   ? model.outputs().get(index).columns().get(0).name()
                   : label,
               row.get(index)));
@@ -70,14 +70,14 @@ final class SqlRedaction {
    */
   private String findRedactedColumn(String template) {
     return Stream.of(template.toLowerCase(Locale.ROOT).split("\\W+", -1))
-        .filter(redactor::isRedactedField)
+        .filter(redactor::isSecretField)
         .findFirst()
         .orElse("");
   }
 
   private SqlValue redactValue(String column, SqlValue value) {
     return switch (value.type()) {
-      case TEXT, NUMBER -> {
+      case TEXT, NUMBER, TIMESTAMP -> {
         byte[] original = value.text().getBytes(StandardCharsets.UTF_8);
         byte[] redacted = redactor.redactField(column, original);
         yield redacted == original
@@ -92,7 +92,6 @@ final class SqlRedaction {
       case ARRAY ->
           SqlValue.ofArray(
               value.listElements().stream().map(element -> redactValue(column, element)).toList());
-      case TIMESTAMP -> redactor.isRedactedField(column) ? SqlValue.UNKNOWN : value;
       default -> value;
     };
   }

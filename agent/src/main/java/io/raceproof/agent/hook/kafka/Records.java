@@ -7,7 +7,6 @@ import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -74,7 +73,7 @@ final class Records {
     if (header.value() == null) {
       return null;
     }
-    String name = header.key().toLowerCase(Locale.ROOT);
+    String name = header.key();
     return Bytes.wrap(AgentRuntime.getRedactor().redactBinaryHeader(name, header.value()));
   }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +58,7 @@ final class Messages {
   private static Map<String, Object> redactTable(Map<?, ?> table) {
     Map<String, Object> redacted = new LinkedHashMap<>();
     table.forEach(
-        (name, value) ->
-            redacted.put(
-                name.toString(), redactField(name.toString().toLowerCase(Locale.ROOT), value)));
+        (name, value) -> redacted.put(name.toString(), redactField(name.toString(), value)));
     return redacted;
   }
 

@@ -37,8 +37,8 @@ final class CodecStrings {
   }
 
   /**
-   * Applies the length-preserving {@code redaction}. It splits {@code value} after each marked
-   * digit, because Kryo writes the next string, which may be a number too, without a separator.
+   * Applies {@code redaction}. It splits {@code value} after each marked digit, because Kryo writes
+   * the next string, which may be a number too, without a separator.
    */
   static byte[] redactSegments(byte[] value, UnaryOperator<byte[]> redaction) {
     byte[] result = value;
@@ -51,7 +51,12 @@ final class CodecStrings {
         byte[] segment = Arrays.copyOfRange(value, start, index + 1);
         segment[segment.length - 1] ^= mark;
         result = result == value ? value.clone() : result;
-        System.arraycopy(redaction.apply(segment), 0, result, start, segment.length);
+        System.arraycopy(
+            Arrays.copyOf(redaction.apply(segment), segment.length),
+            0,
+            result,
+            start,
+            segment.length);
         result[index] ^= mark;
         start = index + 1;
       }

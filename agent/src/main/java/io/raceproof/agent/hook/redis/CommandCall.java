@@ -142,7 +142,7 @@ final class CommandCall implements RedisCall, ContentSource {
     Bytes hints =
         endpoint.encodeHints(
             ScriptCache.findScripts(request, redaction),
-            redaction.redactValue(preImage),
+            redaction.redactPreImage(preImage),
             probedTtlMillis == 0
                 ? PreImageSampler.estimateTtlMillis(siteId)
                 : Math.max(0, probedTtlMillis));

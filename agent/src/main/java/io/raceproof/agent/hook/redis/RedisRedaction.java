@@ -3,14 +3,18 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.RedissonCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts commands and replies, treating hash and stream fields by their names. */
@@ -28,6 +32,10 @@ final class RedisRedaction {
   /** The commands that reply with the value of the field in their second argument. */
   private static final Set<String> FIELD_READS =
       Set.of("HGET", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT, RedissonCommands.REMOVE);
+
+  private static final Set<String> STRING_READS = Set.of("GET", "GETDEL", "GETEX", "GETSET");
+
+  private static final Pattern MEMBER_READS = Pattern.compile("B?[LSZ].*");
 
   private static final int MAX_FIELD_NAME_LENGTH = 64;
 
@@ -54,13 +62,41 @@ final class RedisRedaction {
 
   RedisCommand redactCommand(RedisCommand command) {
     List<Bytes> arguments = command.arguments();
+    int bodyIndex = RedisScripts.findBodyIndex(command);
     boolean paired = FIELD_WRITES.contains(command.name());
     List<Bytes> redacted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       boolean fieldValue = paired && index >= 2 && (arguments.size() - index) % 2 == 1;
-      redacted.add(redactBytes(fieldValue ? arguments.get(index - 1) : null, arguments.get(index)));
+      Bytes name = fieldValue ? arguments.get(index - 1) : findKeyName(command, index);
+      Bytes argument = arguments.get(index);
+      redacted.add(index == bodyIndex ? redactScript(argument) : redactBytes(name, argument));
     }
     return new RedisCommand(command.name(), redacted);
+  }
+
+  /** Returns the name that a key gives to the argument at {@code index}, if that is its value. */
+  private static @Nullable Bytes findKeyName(RedisCommand command, int index) {
+    int keyIndex =
+        switch (command.name()) {
+          case "SET", "SETNX", "GETSET" -> index == 1 ? 0 : -1;
+          case "SETEX", "PSETEX" -> index == 2 ? 0 : -1;
+          case "MSET", "MSETNX" -> index % 2 == 1 ? index - 1 : -1;
+          default -> -1;
+        };
+    return keyIndex < 0 ? null : findValueName(command.getArgument(keyIndex));
+  }
+
+  /**
+   * Returns the segment of {@code key} that names its value: the first of {@code otp:7}, and the
+   * last of {@code user:7:pin}. Any other segment names an id, as in {@code balance:phone:7}.
+   */
+  private static @Nullable Bytes findValueName(Bytes key) {
+    String[] segments = CodecStrings.decodeName(key).split(":", -1);
+    String last = segments[segments.length - 1];
+    if (segments.length == 2) {
+      return Bytes.ofUtf8(segments[0]);
+    }
+    return KeyPattern.inferPattern(last).equals(last) ? Bytes.ofUtf8(last) : null;
   }
 
   RedisValue redactReply(RedisRequest request, RedisValue reply) {
@@ -79,11 +115,47 @@ final class RedisRedaction {
       return mapElements(
           values, (index, value) -> redactNamedValue(command.getArgument(index + 1), value));
     }
+    if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
+      return mapElements(
+          values,
+          (index, value) -> redactNamedValue(findValueName(command.getArgument(index)), value));
+    } else if (reply instanceof RedisValue.Array
+        && MEMBER_READS.matcher(command.name()).matches()) {
+      return redactMembers(null, reply);
+    } else if (STRING_READS.contains(command.name()) && !command.arguments().isEmpty()) {
+      return redactNamedValue(findValueName(command.getArgument(0)), reply);
+    }
     return redactNamedValue(
         FIELD_READS.contains(command.name()) && command.arguments().size() >= 2
             ? command.getArgument(1)
             : null,
         reply);
+  }
+
+  /** Redacts the reply to a {@link PreImageProbe} as the equivalent reads would be. */
+  RedisValue redactPreImage(RedisValue reply) {
+    return reply instanceof RedisValue.Array images
+        ? mapElements(images, (index, image) -> redactImage(image))
+        : redactValue(reply);
+  }
+
+  private RedisValue redactImage(RedisValue image) {
+    List<RedisValue> parts = image.asList();
+    String type = parts.get(1).asBytes().toUtf8();
+    Bytes name = type.equals("string") ? findValueName(parts.get(0).asBytes()) : null;
+    return mapElements(
+        new RedisValue.Array(parts),
+        (index, part) ->
+            part instanceof RedisValue.Array && !type.equals("hash")
+                ? redactMembers(name, part)
+                : redactValue(part));
+  }
+
+  /** A member does not name the score or member that follows it. */
+  private RedisValue redactMembers(@Nullable Bytes name, RedisValue value) {
+    return value instanceof RedisValue.Array array
+        ? mapElements(array, (index, element) -> redactMembers(name, element))
+        : redactNamedValue(name, value);
   }
 
   RedisValue redactValue(RedisValue value) {
@@ -106,6 +178,10 @@ final class RedisRedaction {
     return value instanceof RedisValue.Text text
         ? new RedisValue.Text(redactBytes(name, text.value()))
         : value;
+  }
+
+  Bytes redactScript(Bytes body) {
+    return Bytes.wrap(redactor.redactScript(body.unwrap()));
   }
 
   Bytes redactBytes(@Nullable Bytes name, Bytes value) {

@@ -40,7 +40,7 @@ final class ScriptCache {
       String digest = RedisScripts.findDigest(command);
       Bytes body = digest == null ? null : BODIES_BY_DIGEST.get(digest);
       if (body != null) {
-        scripts.add(redaction.redactBytes(null, body));
+        scripts.add(redaction.redactScript(body));
       }
     }
     return scripts;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.grpc.Accounts;
 import com.google.protobuf.Message;
-import io.raceproof.agent.redact.ProtobufRedaction;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
@@ -60,9 +59,7 @@ class ProtobufMessagesTest {
     byte[] message = encodeAccount(template.formatted(CARD, 737, "hunter2", "opensesame"));
 
     Message redacted =
-        Accounts.PROTOTYPE
-            .getParserForType()
-            .parseFrom(new ProtobufRedaction(SCHEMA, redactor).redactBody(message));
+        Accounts.PROTOTYPE.getParserForType().parseFrom(redactor.redactMessage(SCHEMA, message));
 
     Object[] tokens =
         Stream.of(CARD, "737", "hunter2", "opensesame")
@@ -79,7 +76,7 @@ class ProtobufMessagesTest {
   void redactsACardNumberBeforeADigitTagWithoutASchema() throws IOException {
     byte[] message = encodeAccount("note: '" + CARD + "' cvv: 1");
 
-    assertThat(new ProtobufRedaction(MessageSchema.UNKNOWN, redactor).redactBody(message))
+    assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, message))
         .isEqualTo(encodeAccount("note: '" + redactor.redactText(CARD) + "' cvv: 1"));
   }
 
@@ -92,8 +89,7 @@ class ProtobufMessagesTest {
       message[random.nextInt(message.length)] = (byte) random.nextInt();
 
       assertThat(renderJson(message, SCHEMA.format(1024))).isNotEmpty();
-      assertThat(new ProtobufRedaction(MessageSchema.UNKNOWN, redactor).redactBody(message))
-          .isEqualTo(message);
+      assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, message)).isEqualTo(message);
     }
   }
 

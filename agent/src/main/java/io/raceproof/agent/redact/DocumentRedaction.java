@@ -1,0 +1,213 @@
+package io.raceproof.agent.redact;
+
+import io.raceproof.agent.redact.EntryCredentials.Source;
+import io.raceproof.agent.redact.NameClassifier.Name;
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.DocumentVisitor;
+import io.raceproof.payload.format.Edits;
+import io.raceproof.payload.format.Format;
+import io.raceproof.payload.format.NestingBudget;
+import io.raceproof.payload.token.Tokenizer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Redacts one value and the documents nested in it, in one pass. Its methods return the replacement
+ * of a range, or null if nothing in it is replaced. Not thread-safe.
+ */
+final class DocumentRedaction implements DocumentVisitor {
+  final Tokenizer tokenizer;
+  final NameClassifier names;
+  final EntryCredentials credentials;
+  private final boolean login;
+  private final NestingBudget budget = new NestingBudget();
+  private Container container = new Container(null);
+  private boolean malformed;
+  private boolean inClaims;
+
+  /** An open container. Its instance is reused for its next sibling. */
+  private static final class Container {
+    final @Nullable Container parent;
+    @Nullable Container child;
+    @Nullable Name currentName;
+    Sensitivity own = Sensitivity.NONE;
+    Sensitivity current = Sensitivity.NONE;
+
+    Container(@Nullable Container parent) {
+      this.parent = parent;
+    }
+  }
+
+  DocumentRedaction(
+      Tokenizer tokenizer, NameClassifier names, EntryCredentials credentials, boolean login) {
+    this.tokenizer = tokenizer;
+    this.names = names;
+    this.credentials = credentials;
+    this.login = login;
+  }
+
+  /** Redacts a value of any format, whose name has {@code sensitivity}. */
+  byte @Nullable [] redactRange(Sensitivity sensitivity, byte[] text, int start, int end) {
+    if (sensitivity.compareTo(Sensitivity.LINK) < 0
+        && TextRedaction.isInert(text, start, end)
+        && !credentials.mayOccurIn(text, start, end)) {
+      return null;
+    }
+    Format format = Format.detectFormat(text, start, end);
+    // A password may look like a form.
+    if (format == null || (format == Format.FORM && sensitivity.isSensitive())) {
+      return redactScalar(sensitivity, text, start, end);
+    } else if (!budget.enterDocument(format, end - start)) {
+      return new byte[0];
+    }
+    Container outer = container;
+    boolean outerMalformed = malformed;
+    enterContainer(sensitivity);
+    malformed = false;
+    byte[] redacted = format.visitDocument(text, start, end, this);
+    container = outer;
+    if (malformed && format == Format.GZIP) {
+      // What cannot be inspected is not recorded.
+      redacted = new byte[0];
+    } else if ((malformed || (format == Format.PROTOBUF && redacted == null))
+        && sensitivity.coversValue(text, start, end)) {
+      redacted = redactScalar(sensitivity, text, start, end);
+    }
+    malformed = outerMalformed;
+    budget.exitDocument();
+    return redacted;
+  }
+
+  /** As {@link #redactRange}, for a part of a plain text, which counts as one level of nesting. */
+  byte @Nullable [] redactEmbedded(Sensitivity sensitivity, byte[] text, int start, int end) {
+    if (!budget.enterDocument(Format.FORM, end - start)) {
+      return tokenizer.createToken(text, start, end);
+    }
+    byte[] redacted = redactRange(sensitivity, text, start, end);
+    budget.exitDocument();
+    return redacted;
+  }
+
+  /** Redacts a JWT's claims, in which even a short token is a secret. */
+  byte @Nullable [] redactClaims(byte[] claims) {
+    boolean outerInClaims = inClaims;
+    inClaims = true;
+    byte[] redacted = redactEmbedded(Sensitivity.NONE, claims, 0, claims.length);
+    inClaims = outerInClaims;
+    return redacted;
+  }
+
+  /** Whether the current value is a field or element, rather than a key or a whole body. */
+  boolean isInsideDocument() {
+    return container.parent != null;
+  }
+
+  private byte @Nullable [] redactScalar(Sensitivity named, byte[] text, int start, int end) {
+    Sensitivity sensitivity = named == Sensitivity.SESSION && login ? Sensitivity.TOKEN : named;
+    sensitivity = named == Sensitivity.TOKEN && inClaims ? Sensitivity.CODE : sensitivity;
+    if (sensitivity.coversValue(text, start, end)) {
+      byte[] token = new TextRedaction(this, text, start, end).replaceAll();
+      boolean issuable =
+          end - start >= Sensitivity.MIN_TOKEN_LENGTH
+              && switch (sensitivity) {
+                case LINK, SESSION, TOKEN, RELATED, SECRET -> true;
+                default -> false;
+              };
+      credentials.addValue(text, start, end, token, issuable ? Source.FIELD : Source.DATA);
+      return token;
+    }
+    byte[] token =
+        sensitivity == Sensitivity.MEASURE ? null : credentials.findToken(text, start, end);
+    boolean shortMeasure =
+        sensitivity == Sensitivity.MEASURE && end - start < EntryCredentials.MIN_UNIQUE_LENGTH;
+    return token != null || (shortMeasure && TextRedaction.isInert(text, start, end))
+        ? token
+        : new TextRedaction(this, text, start, end).replaceRecognized();
+  }
+
+  @Override
+  public void beginFields() {
+    enterContainer(container.current);
+  }
+
+  @Override
+  public void beginElements() {
+    Name name = container.currentName;
+    enterContainer(container.current);
+    container.currentName = name;
+  }
+
+  private void enterContainer(Sensitivity sensitivity) {
+    if (container.child == null) {
+      container.child = new Container(container);
+    }
+    container = container.child;
+    container.own = sensitivity;
+    container.current = sensitivity;
+    container.currentName = null;
+  }
+
+  @Override
+  public void endContainer() {
+    container = container.parent == null ? container : container.parent;
+    container.current = container.own;
+  }
+
+  @Override
+  public byte @Nullable [] visitName(byte[] text, int start, int end) {
+    Name name = names.classifyName(text, start, end);
+    container.currentName = name;
+    container.current = resolveSensitivity(name);
+    return name.plain ? null : new TextRedaction(this, text, start, end).replaceRecognized();
+  }
+
+  private Sensitivity resolveSensitivity(Name name) {
+    Sensitivity inherited = container.own;
+    if (inherited == Sensitivity.CONFIGURED || name.sensitivity == Sensitivity.INHERITED) {
+      return inherited;
+    } else if (names.hasConfiguredNames()
+        && container.parent != null
+        && container.parent.currentName != null
+        && names.isConfiguredPath(container.parent.currentName, name)) {
+      return Sensitivity.CONFIGURED;
+    }
+    return inherited == Sensitivity.SECRET && name.sensitivity == Sensitivity.NONE
+        ? Sensitivity.RELATED
+        : name.sensitivity;
+  }
+
+  @Override
+  public byte @Nullable [] visitValue(ValueType type, byte[] text, int start, int end) {
+    Sensitivity sensitivity = container.current;
+    container.current = container.own;
+    if (type == ValueType.STRING) {
+      if (sensitivity == Sensitivity.LABEL) {
+        applyLabel(text, start, end);
+      }
+      return redactRange(sensitivity, text, start, end);
+    } else if (type == ValueType.NUMBER) {
+      return sensitivity.isSensitive() || end - start >= EntryCredentials.MIN_UNIQUE_LENGTH
+          ? redactNumber(sensitivity, text, start, end)
+          : null;
+    } else if (type == ValueType.UNPARSED) {
+      malformed = true;
+      return redactScalar(sensitivity, text, start, end);
+    }
+    return null;
+  }
+
+  /** Handles {@code {"name": "pin", "value": 1234}} and {@code <field name="pin">}. */
+  private void applyLabel(byte[] text, int start, int end) {
+    if (!container.own.isSensitive() && Ascii.findText(text, start, end, " ") == end) {
+      Sensitivity labeled = names.classifyName(text, start, end).sensitivity;
+      container.own = labeled.isSensitive() ? labeled : container.own;
+    }
+  }
+
+  /** An exponent stays, so that the token is a number too. */
+  private byte @Nullable [] redactNumber(Sensitivity sensitivity, byte[] text, int start, int end) {
+    int mantissaEnd = Ascii.findAny(text, start, end, "eE");
+    Edits edits = new Edits(text, start, end);
+    edits.replaceRange(start, mantissaEnd, redactScalar(sensitivity, text, start, mantissaEnd));
+    return edits.buildResult();
+  }
+}

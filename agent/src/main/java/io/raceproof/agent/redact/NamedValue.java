@@ -1,0 +1,104 @@
+package io.raceproof.agent.redact;
+
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.token.CardNumbers;
+import io.raceproof.payload.token.Shapes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The range of a value that follows a sensitive name in plain text: {@code pin=1234}, {@code "pin":
+ * "1234"}, {@code <pin>1234}, or the next segment of a key or path.
+ */
+record NamedValue(Sensitivity sensitivity, int start, int end) {
+  private static final int MAX_PADDING_LENGTH = 4;
+
+  /** Returns the value that the separator at {@code index} of {@code text[start, end)} precedes. */
+  static @Nullable NamedValue findAt(
+      byte[] text, int start, int index, int end, NameClassifier names) {
+    byte separator = text[index];
+    if ((separator != '=' && separator != ':' && separator != '/' && separator != '>')
+        || index + 1 == end) {
+      return null;
+    }
+    int nameEnd = index;
+    while (nameEnd > Math.max(start, index - MAX_PADDING_LENGTH) && isPadding(text[nameEnd - 1])) {
+      nameEnd--;
+    }
+    int nameStart = nameEnd;
+    while (nameStart > Math.max(start, nameEnd - NameClassifier.MAX_NAME_LENGTH)
+        && (Ascii.isAlphanumeric(text[nameStart - 1])
+            || "_-.[]%".indexOf(text[nameStart - 1]) >= 0)) {
+      nameStart--;
+    }
+    int valueStart = index + 1;
+    while (valueStart < Math.min(end, index + MAX_PADDING_LENGTH)
+        && isPadding(text[valueStart])
+        && !isQuote(text[valueStart - 1])) {
+      valueStart++;
+    }
+    boolean segment =
+        separator == '/' || (separator == ':' && nameEnd == index && valueStart == index + 1);
+    // The letters of an id can spell a name by chance.
+    if (nameStart == nameEnd || (segment && Shapes.countDigits(text, nameStart, nameEnd) > 1)) {
+      return null;
+    }
+    Sensitivity sensitivity = names.classifyName(text, nameStart, nameEnd).sensitivity;
+    if (sensitivity.compareTo(Sensitivity.LINK) < 0 || valueStart == end) {
+      return null;
+    }
+    if (segment) {
+      return findSegment(sensitivity, text, valueStart, end);
+    }
+    int valueEnd = findValueEnd(text, valueStart, end);
+    // A bare word after a space is prose or code, as in GraphQL's "$password: String!".
+    boolean prose =
+        text[valueStart - 1] == ' ' && Shapes.countDigits(text, valueStart, valueEnd) == 0;
+    return prose ? null : new NamedValue(sensitivity, valueStart, valueEnd);
+  }
+
+  /**
+   * The segment after {@code otp:} or {@code /password/} is usually its owner's id, so only a
+   * random string or a long number counts.
+   */
+  private static @Nullable NamedValue findSegment(
+      Sensitivity name, byte[] text, int start, int end) {
+    int segmentEnd = Ascii.skipAlphanumeric(text, start, end, "_-%+");
+    if (segmentEnd - start < EntryCredentials.MIN_UNIQUE_LENGTH
+        || (segmentEnd < end && (text[segmentEnd] == '@' || text[segmentEnd] == '.'))) {
+      return null;
+    }
+    boolean number = name == Sensitivity.IDENTIFIER || name == Sensitivity.CARD;
+    return new NamedValue(number ? name : Sensitivity.LINK, start, segmentEnd);
+  }
+
+  private static int findValueEnd(byte[] text, int start, int end) {
+    byte opening = text[start - 1];
+    if (!isQuote(opening)) {
+      // A number with a shape may have spaces.
+      int shapeEnd =
+          Math.max(
+              Math.max(
+                  Shapes.matchInternationalPhone(text, start, end),
+                  Shapes.matchIban(text, start, end)),
+              Math.max(
+                  Shapes.matchFormattedNumber(text, start, end),
+                  CardNumbers.matchCard(text, start, start, end)));
+      return Ascii.findAny(
+          text, Math.max(start, shapeEnd), end, opening == '>' ? "<" : "&;,\"}< \t\r\n");
+    }
+    boolean escapedQuote = text[start - 2] == '\\';
+    int index = start;
+    while (index < end && text[index] != opening && !(escapedQuote && text[index] == '\\')) {
+      index += text[index] == '\\' ? 2 : 1;
+    }
+    return Math.min(index, end);
+  }
+
+  private static boolean isPadding(byte character) {
+    return character == ' ' || character == '\\' || isQuote(character);
+  }
+
+  private static boolean isQuote(byte character) {
+    return character == '"' || character == '\'';
+  }
+}

@@ -1,0 +1,317 @@
+package io.raceproof.agent.redact;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.raceproof.agent.redact.EntryCredentials.Source;
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.Base64Format;
+import io.raceproof.payload.format.Edits;
+import io.raceproof.payload.format.PercentEncoding;
+import io.raceproof.payload.token.CardNumbers;
+import io.raceproof.payload.token.Shapes;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Redacts text of no known format, such as a key, a URL or a sentence. At the start of each word it
+ * tries the entry's known secrets, the shapes, embedded encodings, and a name with its value. Time
+ * is linear in the length. An instance is used once.
+ */
+final class TextRedaction {
+  private static final int MIN_SHAPE_DIGIT_COUNT = 6;
+  private static final int MAX_LOCAL_PART_LENGTH = 64;
+  private static final int MIN_BASE64_LENGTH = 12;
+  private static final String COMPONENT_DELIMITERS = "/?&=;#,:\"'<> \t\r\n";
+
+  /** The prefixes by which providers mark their secret keys. */
+  private static final String[] KEY_PREFIXES = {
+    "sk_live_",
+    "sk_test_",
+    "rk_live_",
+    "whsec_",
+    "ghp_",
+    "gho_",
+    "ghs_",
+    "github_pat_",
+    "glpat-",
+    "xoxb-",
+    "xoxp-",
+    "AKIA",
+    "AIza"
+  };
+
+  /** Such an address is no person's, and is a constant that replayed code sends unchanged. */
+  private static final Set<String> ROLE_MAILBOXES =
+      Set.of(
+          "noreply no-reply no_reply donotreply support info billing orders sales notifications alerts"
+              .split(" ", -1));
+
+  /** What each byte adds to a text's score. Below {@link #INERT_LIMIT}, no rule can match. */
+  private static final byte[] WEIGHTS = new byte[256];
+
+  private static final int INERT_LIMIT = MIN_SHAPE_DIGIT_COUNT;
+
+  static {
+    for (int character = 0; character < WEIGHTS.length; character++) {
+      boolean inert = Ascii.isLetter(character) || " _-.".indexOf(character) >= 0;
+      WEIGHTS[character] = (byte) (inert ? 0 : Ascii.isDigit(character) ? 1 : INERT_LIMIT);
+    }
+  }
+
+  private final DocumentRedaction document;
+  private final byte[] text;
+  private final int start;
+  private final int end;
+  private final Edits edits;
+  private boolean replacingAll;
+  private boolean ignoringNames;
+  private int replacedEnd;
+
+  // Each lookahead remembers its result, so that it reads no byte twice.
+  private int atIndex = -1;
+  private int componentEnd;
+  private int base64End;
+  private int valueEnd;
+
+  TextRedaction(DocumentRedaction document, byte[] text, int start, int end) {
+    this.document = document;
+    this.text = text;
+    this.start = start;
+    this.end = end;
+    edits = new Edits(text, start, end);
+    replacedEnd = start;
+  }
+
+  /** Whether the range is too plain to be a document or to hold a shape, as most values are. */
+  static boolean isInert(byte[] text, int start, int end) {
+    int score = 0;
+    int commonBits = -1;
+    for (int index = start; index < end && score < INERT_LIMIT; index++) {
+      score += WEIGHTS[text[index] & 0xff];
+      commonBits &= text[index];
+    }
+    // Base64 has capital letters, which lack bit 5.
+    int maxLength = (commonBits & 0x20) == 0 ? MIN_BASE64_LENGTH : Sensitivity.MIN_TOKEN_LENGTH + 4;
+    return score < INERT_LIMIT && end - start < maxLength;
+  }
+
+  /** Replaces the whole text. A part with a shape gets the token that it gets anywhere else. */
+  byte[] replaceAll() {
+    replacingAll = true;
+    byte[] token = replaceRecognized();
+    return token == null ? Arrays.copyOfRange(text, start, end) : token;
+  }
+
+  /** As {@link #replaceRecognized}, for source code, in which a name precedes an expression. */
+  byte @Nullable [] replaceUnnamed() {
+    ignoringNames = true;
+    return replaceRecognized();
+  }
+
+  /** Returns null if nothing is recognized. */
+  byte @Nullable [] replaceRecognized() {
+    boolean numeric = Shapes.countDigits(text, start, end) >= MIN_SHAPE_DIGIT_COUNT;
+    for (int index = start; index < end; ) {
+      byte character = text[index];
+      boolean wordStart = index == start || !Ascii.isAlphanumeric(text[index - 1]);
+      boolean matched =
+          (Shapes.isWordPart(character) || character == '+' || character == '(' || character == '%')
+              && (wordStart
+                  ? replaceWord(index, numeric)
+                  : replaceShape(index, CardNumbers.matchCard(text, start, index, end)));
+      if (matched || (!replacingAll && (replaceKnownSecret(index) || replaceNamedValue(index)))) {
+        index = replacedEnd;
+      } else {
+        index = skipRun(index);
+      }
+    }
+    replaceRange(end, end, null);
+    return edits.buildResult();
+  }
+
+  /** Skips the digits or the letters at {@code index}, up to the next possible known secret. */
+  private int skipRun(int index) {
+    boolean digits = Ascii.isDigit(text[index]);
+    int next = index + 1;
+    if (digits || Ascii.isLetter(text[index])) {
+      while (next < end
+          && (digits ? Ascii.isDigit(text[next]) : Ascii.isLetter(text[next]))
+          && document.credentials.matchToken(text, start, next, end) == null) {
+        next++;
+      }
+    }
+    return next;
+  }
+
+  private boolean replaceWord(int index, boolean numeric) {
+    return replaceJwt(index)
+        || replaceEscapedComponent(index)
+        || replaceEmailAddress(index)
+        || (numeric && replaceNumber(index))
+        || replaceProviderKey(index)
+        || (!replacingAll && (replaceKnownSecret(index) || replaceBase64(index)));
+  }
+
+  private boolean replaceRange(int from, int to, byte @Nullable [] replacement) {
+    if (replacingAll && replacedEnd < from) {
+      edits.replaceRange(
+          replacedEnd, from, document.tokenizer.createToken(text, replacedEnd, from));
+    }
+    edits.replaceRange(from, to, replacement);
+    replacedEnd = to;
+    return true;
+  }
+
+  private boolean replaceShape(int from, int to) {
+    return to > from && replaceRange(from, to, document.tokenizer.createToken(text, from, to));
+  }
+
+  /** The entry remembers the value, because a service may store it in a form without the shape. */
+  private boolean replaceAndRemember(int from, int to) {
+    byte[] token = document.tokenizer.createToken(text, from, to);
+    document.credentials.addValue(text, from, to, token, Source.SHAPE);
+    return replaceRange(from, to, token);
+  }
+
+  private boolean replaceKnownSecret(int index) {
+    byte[] token = document.credentials.matchToken(text, start, index, end);
+    return token != null && replaceRange(index, index + token.length, token);
+  }
+
+  private boolean replaceNumber(int index) {
+    if (replaceShape(index, CardNumbers.matchCard(text, start, index, end))
+        || replaceShape(index, Shapes.matchIban(text, index, end))) {
+      return true;
+    }
+    boolean continuesNumber =
+        index - 3 >= start
+            && text[index - 1] == '-'
+            && Shapes.countDigits(text, index - 3, index) == 2;
+    int matchEnd =
+        Math.max(
+            Shapes.matchInternationalPhone(text, index, end),
+            continuesNumber ? -1 : Shapes.matchFormattedNumber(text, index, end));
+    return matchEnd > 0 && replaceAndRemember(index, matchEnd);
+  }
+
+  private boolean replaceEmailAddress(int index) {
+    if (atIndex < index) {
+      atIndex = Ascii.findText(text, index, end, "@");
+    }
+    if (atIndex == end || atIndex - index > MAX_LOCAL_PART_LENGTH) {
+      return false;
+    }
+    for (int position = index; position < atIndex; position++) {
+      // In lock-ann@example.com, a known address shows where the key's prefix ends.
+      if (!Shapes.isWordPart(text[position])
+          && ("._+-'".indexOf(text[position]) < 0
+              || (index == start && isKnownAddress(position + 1)))) {
+        return false;
+      }
+    }
+    int domainEnd = Shapes.matchDomain(text, atIndex + 1, end);
+    // In a binary format, a byte with its high bit set may be the string's length.
+    boolean lengthPrefix = text[index] < 0 && ((text[index] & 0x40) == 0 || text[index + 1] >= 0);
+    if (domainEnd < 0 || lengthPrefix) {
+      return false;
+    }
+    String localPart =
+        new String(text, index, atIndex - index, ISO_8859_1).toLowerCase(Locale.ROOT);
+    return ROLE_MAILBOXES.contains(localPart)
+        ? replaceRange(index, domainEnd, null)
+        : replaceAndRemember(index, domainEnd);
+  }
+
+  private boolean isKnownAddress(int index) {
+    byte[] token =
+        document.isInsideDocument()
+            ? null
+            : document.credentials.matchToken(text, start, index, end);
+    return token != null && index + token.length > atIndex;
+  }
+
+  private boolean replaceJwt(int index) {
+    int tokenEnd = JsonWebTokens.matchToken(text, index, end);
+    return tokenEnd > 0
+        && replaceRange(
+            index, tokenEnd, JsonWebTokens.redactToken(text, index, tokenEnd, document));
+  }
+
+  private boolean replaceProviderKey(int index) {
+    if (end - index < Sensitivity.MIN_TOKEN_LENGTH) {
+      return false;
+    }
+    int secretStart = index;
+    int secretEnd = index;
+    if (Ascii.hasPrefix(text, index, end, "PRIVATE KEY-----")
+        && !Ascii.hasPrefix(text, replacedEnd, end, "-----END")) {
+      secretStart = Ascii.findText(text, index, end, "-");
+      secretEnd = Ascii.findText(text, secretStart, end, "-----END");
+    }
+    for (String prefix : KEY_PREFIXES) {
+      if (text[index] == prefix.charAt(0) && Ascii.hasPrefix(text, index, end, prefix)) {
+        secretStart = index + prefix.length();
+        secretEnd = Ascii.skipAlphanumeric(text, secretStart, end, "_-");
+      }
+    }
+    return secretEnd - secretStart >= Sensitivity.MIN_TOKEN_LENGTH
+        && replaceRange(index, secretStart, null)
+        && replaceShape(secretStart, secretEnd);
+  }
+
+  /** Redacts a URL component with percent escapes in its decoded form. */
+  private boolean replaceEscapedComponent(int index) {
+    if (index < componentEnd) {
+      return false;
+    }
+    componentEnd = Ascii.findAny(text, index, end, COMPONENT_DELIMITERS);
+    if (!PercentEncoding.hasEscape(text, index, componentEnd)) {
+      return false;
+    }
+    return replaceDecoded(
+        replacingAll ? Sensitivity.CONFIGURED : Sensitivity.NONE, index, componentEnd);
+  }
+
+  private boolean replaceDecoded(Sensitivity sensitivity, int from, int to) {
+    boolean query = from > start && text[from - 1] == '=';
+    byte[] decoded = PercentEncoding.decodeText(text, from, to, query);
+    byte[] redacted = document.redactEmbedded(sensitivity, decoded, 0, decoded.length);
+    return redacted != null
+        && replaceRange(from, to, PercentEncoding.encodeLike(redacted, text, from, to, query));
+  }
+
+  private boolean replaceBase64(int index) {
+    if (index < base64End
+        || end - index < MIN_BASE64_LENGTH
+        || !Base64Format.startsReadableContent(text, index)) {
+      return false;
+    }
+    // In a path, a slash ends the segment.
+    base64End = Ascii.skipAlphanumeric(text, index, end, text[start] == '/' ? "+-_" : "+/-_");
+    while (base64End < end && text[base64End] == '=' && (base64End - index) % 4 != 0) {
+      base64End++;
+    }
+    byte[] decoded = Base64Format.decodeText(text, index, base64End);
+    byte[] redacted =
+        decoded == null
+            ? null
+            : document.redactEmbedded(Sensitivity.NONE, decoded, 0, decoded.length);
+    return redacted != null
+        && replaceRange(
+            index, base64End, Base64Format.encodeLike(redacted, text, index, base64End));
+  }
+
+  private boolean replaceNamedValue(int separatorIndex) {
+    NamedValue value =
+        (ignoringNames || separatorIndex < valueEnd)
+            ? null
+            : NamedValue.findAt(text, replacedEnd, separatorIndex, end, document.names);
+    if (value == null) {
+      return false;
+    }
+    valueEnd = value.end();
+    return value.start() < valueEnd && replaceDecoded(value.sensitivity(), value.start(), valueEnd);
+  }
+}

@@ -1,0 +1,110 @@
+package io.raceproof.payload.token;
+
+import io.raceproof.payload.format.Ascii;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed permutation of the letters and digits of a text: a Feistel network over HMAC-SHA256. A
+ * hash would give two short ids one token, and so invent a conflict between their keys.
+ *
+ * <p>Each character stays in its class: digit, hexadecimal letter or other letter. A leading digit
+ * stays zero or nonzero. Punctuation and letter case are kept and have no influence, so the
+ * permutation commutes with case folding and with removing separators. Thread-safe.
+ */
+final class TextPermutation {
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int ROUND_COUNT = 4;
+
+  private final byte[] key;
+
+  /** One suffices, since the emitter's thread derives nearly all tokens. */
+  private final AtomicReference<@Nullable Mac> idleMac = new AtomicReference<>();
+
+  TextPermutation(byte[] key) {
+    this.key = key.clone();
+  }
+
+  /** Permutes {@code text[start, end)} in place. Each non-ASCII byte becomes a letter. */
+  void permuteRange(byte[] text, int start, int end) {
+    byte[] symbols = new byte[end - start];
+    byte[] radixes = new byte[end - start];
+    byte[] tweak = new byte[end - start];
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      int base = getClassBase(text[index], count == 0);
+      if (base >= 0) {
+        radixes[count] = (byte) getRadix(base, count == 0);
+        symbols[count] = (byte) (text[index] < 0 ? 0 : (text[index] | 0x20) - base);
+        tweak[count] = text[index] < 0 ? text[index] : radixes[count];
+        count++;
+      }
+    }
+    permuteSymbols(symbols, radixes, tweak, count);
+    count = 0;
+    for (int index = start; index < end; index++) {
+      int base = getClassBase(text[index], count == 0);
+      if (base >= 0) {
+        text[index] =
+            (byte) (base + symbols[count++] - (Ascii.isUpperCase(text[index]) ? 0x20 : 0));
+      }
+    }
+  }
+
+  /** Permutes the first {@code count} symbols, each of which is less than its radix. */
+  void permuteSymbols(byte[] symbols, byte[] radixes, byte[] tweak, int count) {
+    Mac mac = acquireMac();
+    int middle = count / 2;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      boolean left = round % 2 == 0;
+      mac.update((byte) round);
+      mac.update(tweak, 0, count);
+      mac.update(symbols, left ? middle : 0, left ? count - middle : middle);
+      byte[] block = mac.doFinal();
+      int offset = 0;
+      for (int index = left ? 0 : middle; index < (left ? middle : count); index++) {
+        if (offset == block.length) {
+          block = mac.doFinal(block);
+          offset = 0;
+        }
+        symbols[index] = (byte) ((symbols[index] + (block[offset++] & 0xff)) % radixes[index]);
+      }
+    }
+    idleMac.set(mac);
+  }
+
+  /** Returns the first character of the class of {@code character}, or -1 for punctuation. */
+  private static int getClassBase(byte character, boolean leading) {
+    if (Ascii.isDigit(character)) {
+      return leading && character != '0' ? '1' : '0';
+    } else if (Ascii.isLetter(character)) {
+      return (character | 0x20) < 'g' ? 'a' : 'g';
+    }
+    return character < 0 ? 'g' : -1;
+  }
+
+  private static int getRadix(int base, boolean leading) {
+    return switch (base) {
+      case '0' -> leading ? 1 : 10;
+      case '1' -> 9;
+      case 'a' -> 6;
+      default -> 20;
+    };
+  }
+
+  private Mac acquireMac() {
+    Mac mac = idleMac.getAndSet(null);
+    try {
+      if (mac == null) {
+        mac = Mac.getInstance(ALGORITHM);
+        mac.init(new SecretKeySpec(key, ALGORITHM));
+      }
+      return mac;
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(ALGORITHM + " is unavailable", failure);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.raceproof.payload.token;
+
+import io.raceproof.payload.format.Ascii;
+import java.util.Arrays;
+
+/**
+ * Derives a value's token from the key and the value alone, so that it is the same under every name
+ * and in every process. A token has its value's length, and passes the checks that services apply
+ * to the value's shape. Thread-safe.
+ */
+public final class Tokenizer {
+  private static final int KEPT_CARD_DIGIT_COUNT = 4;
+  private static final int IBAN_HEADER_LENGTH = 4;
+
+  /** The national and the international form of a phone number have these digits in common. */
+  private static final int SUBSCRIBER_DIGIT_COUNT = 8;
+
+  private static final int MONTH_COUNT = 12;
+  private static final int MIN_MONTH_LENGTH = 28;
+
+  private final TextPermutation permutation;
+
+  public Tokenizer(byte[] key) {
+    permutation = new TextPermutation(key);
+  }
+
+  public byte[] createToken(byte[] text, int start, int end) {
+    byte[] token = Arrays.copyOfRange(text, start, end);
+    int length = token.length;
+    int atIndex = Ascii.findText(token, 0, length, "@");
+    if (atIndex > 0
+        && atIndex < length
+        && Shapes.matchDomain(token, atIndex + 1, length) == length) {
+      // Services remove a tag, and select a tenant by the domain.
+      int tagIndex = Ascii.findText(token, 0, atIndex, "+");
+      permutation.permuteRange(token, 0, tagIndex);
+      if (tagIndex < atIndex) {
+        permutation.permuteRange(token, tagIndex, atIndex);
+      }
+    } else if (Shapes.isDate(token, 0, length)) {
+      permuteDate(token);
+    } else {
+      byte[] symbols = Shapes.removePunctuation(token, 0, length);
+      permuteSymbols(symbols);
+      for (int index = 0, count = 0; index < length; index++) {
+        if (Shapes.isWordPart(token[index])) {
+          token[index] = symbols[count++];
+        }
+      }
+    }
+    return token;
+  }
+
+  private void permuteSymbols(byte[] symbols) {
+    int count = symbols.length;
+    if (CardNumbers.isCardNumber(symbols)) {
+      permutation.permuteRange(symbols, KEPT_CARD_DIGIT_COUNT, count - 1);
+      symbols[count - 1] = '0';
+      symbols[count - 1] = (byte) ('0' + (10 - CardNumbers.sumLuhn(symbols, count) % 10) % 10);
+    } else if (Shapes.matchIban(symbols, 0, count) == count) {
+      permutation.permuteRange(symbols, IBAN_HEADER_LENGTH, count);
+      writeTwoDigits(symbols, 2, 0);
+      writeTwoDigits(symbols, 2, 98 - Shapes.computeIbanRemainder(symbols, count));
+    } else {
+      boolean phoneLike =
+          count > SUBSCRIBER_DIGIT_COUNT
+              && count <= Shapes.MAX_PHONE_DIGIT_COUNT
+              && Shapes.countDigits(symbols, 0, count) == count;
+      permutation.permuteRange(symbols, phoneLike ? count - SUBSCRIBER_DIGIT_COUNT : 0, count);
+    }
+  }
+
+  /** Keeps the year, on which age checks depend, and selects a day that every month has. */
+  private void permuteDate(byte[] date) {
+    int day = Shapes.readTwoDigits(date, 8) - 1;
+    byte[] symbols = {(byte) (Shapes.readTwoDigits(date, 5) - 1), (byte) (day % MIN_MONTH_LENGTH)};
+    byte[] tweak = {(byte) Shapes.readTwoDigits(date, 2), (byte) (day / MIN_MONTH_LENGTH)};
+    permutation.permuteSymbols(symbols, new byte[] {MONTH_COUNT, MIN_MONTH_LENGTH}, tweak, 2);
+    writeTwoDigits(date, 5, symbols[0] + 1);
+    writeTwoDigits(date, 8, symbols[1] + 1);
+  }
+
+  private static void writeTwoDigits(byte[] text, int index, int value) {
+    text[index] = (byte) ('0' + value / 10);
+    text[index + 1] = (byte) ('0' + value % 10);
+  }
+}
