@@ -64,6 +64,10 @@
       <artifactId>hibernate-core</artifactId>
       <version>7.4.17.Final</version>
     </dependency>
+    <dependency>
+      <groupId>com.rabbitmq</groupId>
+      <artifactId>amqp-client</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

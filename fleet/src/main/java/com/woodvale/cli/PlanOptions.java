@@ -126,6 +126,11 @@ final class PlanOptions {
       description = "jdbc, jdbc_template, mybatis or hibernate. Default: varies with the flow.")
   @Nullable SqlLibrary sqlLibrary;
 
+  @Option(
+      names = "--rabbitmq",
+      description = "Start RabbitMQ, and use it instead of Redis for every queue.")
+  boolean usesRabbitMq;
+
   /** On one host, {@code extraPortCount} ports after the fleet's own are free too. */
   Topology buildTopology(List<String> hosts, int extraPortCount) {
     int hostCount = HostList.expandRanges(hosts).size();
@@ -134,6 +139,10 @@ final class PlanOptions {
           sqlEngine == null
               ? "--sql-library needs --sql"
               : "--sql runs only on loopback, but --hosts is " + hosts);
+    }
+    if (usesRabbitMq && !hosts.equals(HostList.LOOPBACK)) {
+      throw new IllegalArgumentException(
+          "--rabbitmq runs only on loopback, but --hosts is " + hosts);
     }
     int services = Objects.requireNonNullElse(serviceCount, isDemo ? 2 : 40);
     int localProcesses =
@@ -152,7 +161,8 @@ final class PlanOptions {
             Objects.requireNonNullElse(
                 instanceCount, isDemo || processes == 1 ? processes : processes + 1),
             Objects.requireNonNullElse(redisShardCount, Math.max(2, hostCount / 10)),
-            Objects.requireNonNullElse(gatewayCount, Math.max(1, hostCount / 20)));
+            Objects.requireNonNullElse(gatewayCount, Math.max(1, hostCount / 20)),
+            usesRabbitMq);
     var selection =
         new FleetSpec.Selection(
             runsCorpus ? listAllRows() : rows,

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,10 @@ public final class Deployment {
     FleetSpec.Sql sql = topology.spec().selection().sql();
     if (sql != null) {
       DatabaseServer.startServer(topology, sql.engine(), processes);
+    }
+    Optional<Address> broker = topology.findBroker();
+    if (broker.isPresent()) {
+      RabbitServer.startServer(broker.get(), processes, this::waitUntilListening);
     }
     List<Address> listeners = new ArrayList<>(topology.gateways());
     for (int processIndex = 0;

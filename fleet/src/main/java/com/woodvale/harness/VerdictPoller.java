@@ -42,8 +42,7 @@ public record VerdictPoller(RaceproofCli raceproof, String api, Scorer scorer) {
       if (queuedReplayCount > 0) {
         lastBusyNanos = nowNanos;
       }
-      Duration quietPeriod =
-          score.found() == score.planted() ? QUIET_PERIOD : QUIET_PERIOD_AFTER_MISS;
+      Duration quietPeriod = score.errors().isEmpty() ? QUIET_PERIOD : QUIET_PERIOD_AFTER_MISS;
       if (nowNanos - lastBusyNanos >= quietPeriod.toNanos()
           || nowNanos - startNanos >= timeout.toNanos()) {
         return score;

@@ -6,7 +6,6 @@ import com.woodvale.plan.Flow;
 import com.woodvale.plan.FlowGenerator;
 import com.woodvale.plan.Topology;
 import com.woodvale.platform.Component;
-import com.woodvale.platform.ConsumerLoop;
 import com.woodvale.platform.Role;
 import com.woodvale.platform.ServiceClient;
 import com.woodvale.platform.Shop;
@@ -96,12 +95,7 @@ final class ServiceHost {
                   flow.traits().naming().rename(endpoint.operation())),
               request -> handleRequest(shop, endpoint, flow.traits().decodeMessage(request)));
         } else if (component instanceof Component.Subscriber subscriber) {
-          for (int threadIndex = 0; threadIndex < subscriber.threadCount(); threadIndex++) {
-            new Thread(
-                    new ConsumerLoop(shop, subscriber),
-                    flow.namespace() + "-consumer-" + threadIndex)
-                .start();
-          }
+          shop.startConsumers(subscriber);
         } else if (component instanceof Component.Job job) {
           long delayMillis = job.delay().toMillis();
           var unused =

@@ -42,7 +42,11 @@ public record FleetSpec(
       int processCount,
       int instanceCount,
       int redisShardCount,
-      int gatewayCount) {
+      int gatewayCount,
+      boolean hasBroker) {
+    /** The ports of AMQP, Erlang distribution and the Erlang port mapper. */
+    private static final int BROKER_PORT_COUNT = 3;
+
     public Size {
       requireInRange("--services", serviceCount, 1, MAX_SERVICE_COUNT);
       requireInRange("--processes", processCount, 1, serviceCount);
@@ -53,7 +57,11 @@ public record FleetSpec(
 
     /** Includes a port for the SQL database. */
     public int countListeners() {
-      return instanceCount + redisShardCount + gatewayCount + 1;
+      return instanceCount
+          + redisShardCount
+          + gatewayCount
+          + (hasBroker ? BROKER_PORT_COUNT : 0)
+          + 1;
     }
   }
 

@@ -1,9 +1,13 @@
 package com.woodvale.plan;
 
+import static com.woodvale.platform.Role.BACK;
+import static com.woodvale.platform.Role.FRONT;
+
 import com.woodvale.platform.Discovery;
 import com.woodvale.platform.Role;
 import com.woodvale.util.Address;
 import java.util.List;
+import java.util.Optional;
 
 /** A flow's services, resolved through the topology. */
 record StaticDiscovery(Topology topology, int frontIndex, int backIndex, int firstPeerIndex)
@@ -36,5 +40,10 @@ record StaticDiscovery(Topology topology, int frontIndex, int backIndex, int fir
   @Override
   public Address getGateway(long entityId) {
     return topology.gateways().get(Math.floorMod(entityId, topology.gateways().size()));
+  }
+
+  @Override
+  public Optional<Address> findBroker() {
+    return topology.findBroker();
   }
 }

@@ -4,6 +4,7 @@ import com.woodvale.util.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +61,13 @@ public final class Topology {
 
   public List<Address> gateways() {
     return gateways;
+  }
+
+  public Optional<Address> findBroker() {
+    return size.hasBroker()
+        ? Optional.of(
+            getSlotAddress(size.instanceCount() + size.redisShardCount() + size.gatewayCount()))
+        : Optional.empty();
   }
 
   public Address getDatabaseAddress() {

@@ -1,6 +1,7 @@
 package com.woodvale.platform;
 
 import com.woodvale.util.Address;
+import java.util.Optional;
 
 /** The addresses that one flow uses. */
 public interface Discovery {
@@ -15,4 +16,7 @@ public interface Discovery {
   Address selectInstance(int serviceIndex, int requestHash);
 
   Address getGateway(long entityId);
+
+  /** Returns the RabbitMQ server, or empty if queues are in Redis. */
+  Optional<Address> findBroker();
 }

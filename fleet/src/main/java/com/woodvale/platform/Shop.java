@@ -29,6 +29,7 @@ public final class Shop {
   private final @Nullable Repository repository;
   private final ServiceClient services;
   private final GatewayClient gateway;
+  private final MessageQueue queue;
 
   public Shop(
       String namespace,
@@ -42,6 +43,12 @@ public final class Shop {
     this.redis = redis;
     this.services = new ServiceClient(namespace, traits, discovery);
     this.gateway = new GatewayClient(namespace, traits.idFormat(), discovery);
+    this.queue =
+        discovery
+            .findBroker()
+            .<MessageQueue>map(broker -> new RabbitQueue(broker, namespace + ".events"))
+            .orElseGet(
+                () -> new RedisQueue(traits.queueKind(), redis, getSharedKey("queue", "events")));
   }
 
   public Traits traits() {
@@ -127,13 +134,19 @@ public final class Shop {
   }
 
   public void publishMessage(Document message) {
-    traits
-        .queueKind()
-        .publishMessage(redis, getQueueKey(), traits.encodeMessage(message).toString());
+    queue.publishMessage(traits.encodeMessage(message).toString());
   }
 
-  Key getQueueKey() {
-    return getSharedKey("queue", "events");
+  public void startConsumers(Component.Subscriber subscriber) {
+    for (int consumerIndex = 0; consumerIndex < subscriber.threadCount(); consumerIndex++) {
+      queue.startConsumer(
+          namespace + "-consumer-" + consumerIndex,
+          body -> {
+            Document message = traits.decodeMessage(Document.parse(body));
+            subscriber.handler().accept(this, message);
+            countFinishedTask(message);
+          });
+    }
   }
 
   public void runInBackground(Document request, Runnable task) {

@@ -51,6 +51,17 @@ class FleetAuditIT {
   }
 
   @Test
+  void queuesOnRabbitMqReorderOnlyWithTwoConsumers() throws Exception {
+    assertThat(runAudit("--rabbitmq", "--flows=parcel"))
+        .filteredOn(flow -> flow.row() > 0 && flow.counts().harms() > 0)
+        .extracting(AuditedFlow::flow)
+        .containsExactly("parcel/two-consumers");
+    assertThat(directory.resolve("data/rabbitmq/fleet@localhost.log"))
+        .content()
+        .contains("authenticated");
+  }
+
+  @Test
   void fixedBuildDoesNoHarm() throws Exception {
     assertThat(runAudit("--fixed", "--corpus", "--twin-copies=0", "--plain"))
         .isNotEmpty()

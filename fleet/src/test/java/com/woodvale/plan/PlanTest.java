@@ -17,13 +17,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanTest {
-  private static final FleetSpec.Size SMALL = new FleetSpec.Size(40, 2, 3, 2, 1);
+  private static final FleetSpec.Size SMALL = new FleetSpec.Size(40, 2, 3, 2, 1, false);
 
   @Test
   void peakFleetHasDistinctAddressesAndEvenHosts() {
     Topology topology =
         buildTopology(
-            1, new FleetSpec.Size(400, 400, 2500, 100, 50), List.of("node[0-999]"), List.of(), 1);
+            1,
+            new FleetSpec.Size(400, 400, 2500, 100, 50, false),
+            List.of("node[0-999]"),
+            List.of(),
+            1);
     List<Address> addresses = new ArrayList<>(topology.redisShards());
     addresses.addAll(topology.gateways());
     IntStream.range(0, 400).mapToObj(topology::getInstances).forEach(addresses::addAll);
@@ -70,7 +74,7 @@ class PlanTest {
 
   @Test
   void invalidInputNamesTheCause() {
-    assertThatThrownBy(() -> new FleetSpec.Size(401, 2, 3, 2, 1))
+    assertThatThrownBy(() -> new FleetSpec.Size(401, 2, 3, 2, 1, false))
         .hasMessage("--services must be from 1 to 400, but is 401");
     assertThatThrownBy(() -> describeFlows(1, List.of("paymnt"))).hasMessageContaining("'paymnt'");
     assertThatThrownBy(() -> HostList.expandRanges(List.of("node1", "node[0-2]")))
