@@ -159,6 +159,7 @@ final class EmitterTimeline {
     addLateBatches(defects, fromMicros);
     gaps.getDefects().stream()
         .filter(gap -> gap.endMicros() >= fromMicros)
+        .map(this::limitToServicePatterns)
         .forEach(defects::addDefect);
     if (!seal.last()) {
       long endMicros =
@@ -207,6 +208,19 @@ final class EmitterTimeline {
         analyzedCount,
         missingRanges,
         List.copyOf(unwatched.values()));
+  }
+
+  /** A gap that names no patterns affects what the emitter's silence would. */
+  private WindowDefect limitToServicePatterns(WindowDefect gap) {
+    return gap.scope() != Scope.ALL || ServicePatterns.mayAccessAny(patternIds)
+        ? gap
+        : new WindowDefect(
+            gap.evidence(),
+            gap.startMicros(),
+            gap.endMicros(),
+            Scope.PATTERNS,
+            Set.copyOf(patternIds),
+            true);
   }
 
   /** Adds the defects of batches that follow {@code seal} and have not arrived. */

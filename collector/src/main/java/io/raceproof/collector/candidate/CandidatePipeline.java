@@ -158,6 +158,7 @@ public final class CandidatePipeline {
         decisions -> applyDecisions(offers, decisions),
         failure -> {
           LOGGER.debug("Offering {} witnesses failed", offers.size(), failure);
+          offers.forEach(offer -> getQueue(offer.witness()).markFailed(offer, now));
           long retryMicros = getNowMicros() + RETRY_MICROS;
           queues.values().forEach(queue -> queue.addOutage(now, retryMicros));
           platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);

@@ -53,7 +53,9 @@ final class TraceCompleteness {
                     ? defect.ids().size() >= ServicePatterns.MAX_PATTERN_COUNT
                         || !Collections.disjoint(defect.ids(), tracePatternIds)
                     : defect.affectsResource(patternId, witness.keyHash()));
-    return windows.state() == Completeness.State.COMPLETE && !witness.missingEvidence().isEmpty()
+    return witness.isUnpaired()
+            || (windows.state() == Completeness.State.COMPLETE
+                && !witness.missingEvidence().isEmpty())
         ? new Completeness(Completeness.State.INCOMPLETE, witness.missingEvidence())
         : windows;
   }

@@ -4,6 +4,7 @@ import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ final class WitnessQueue {
    */
   private final Map<Witness, Long> retries = new LinkedHashMap<>();
 
+  /** The count of a failed offer, which the controller may have added. */
+  private record UnconfirmedCount(long id, long count, long sentMicros) {}
+
+  private @Nullable UnconfirmedCount unconfirmed;
   private long occurrenceCount;
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
@@ -103,19 +109,25 @@ final class WitnessQueue {
       Witness witness = witnesses.get(index);
       Completeness.State state = judge.judgeWitness(witness).state();
       if (state == Completeness.State.COMPLETE) {
-        return new WitnessOffer(witness, true, occurrenceCount);
+        return createOffer(witness, true, monotonicMicros);
       }
       if (state == Completeness.State.INCOMPLETE && monotonicMicros >= nextIncompleteOfferMicros) {
-        incompleteOffer = new WitnessOffer(witness, false, occurrenceCount);
+        incompleteOffer = createOffer(witness, false, monotonicMicros);
       }
     }
     for (Map.Entry<Witness, Long> retry : retries.entrySet()) {
       if (monotonicMicros >= retry.getValue()
           && judge.judgeWitness(retry.getKey()).state() == Completeness.State.COMPLETE) {
-        return new WitnessOffer(retry.getKey(), true, occurrenceCount);
+        return createOffer(retry.getKey(), true, monotonicMicros);
       }
     }
     return incompleteOffer;
+  }
+
+  void markFailed(WitnessOffer offer, long sentMicros) {
+    if (unconfirmed == null) {
+      unconfirmed = new UnconfirmedCount(offer.countId(), offer.occurrenceCount(), sentMicros);
+    }
   }
 
   void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
@@ -123,6 +135,7 @@ final class WitnessQueue {
     boolean retained = decision.retained() && !retries.containsKey(offer.witness());
     firstOfferMicros = retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros);
     occurrenceCount -= offer.occurrenceCount();
+    unconfirmed = null;
     long retryMicros =
         monotonicMicros
             + TimeUnit.MILLISECONDS.toMicros(
@@ -176,5 +189,25 @@ final class WitnessQueue {
       retries.keySet().removeIf(witness -> witness.startMicros() < micros);
       witnesses.removeIf(witness -> witness.startMicros() < micros);
     }
+  }
+
+  private WitnessOffer createOffer(Witness witness, boolean complete, long monotonicMicros) {
+    if (unconfirmed != null) {
+      return new WitnessOffer(
+          witness,
+          complete,
+          unconfirmed.count,
+          unconfirmed.id,
+          TimeUnit.MICROSECONDS.toMillis(monotonicMicros - unconfirmed.sentMicros));
+    }
+    long countId =
+        LongStream.of(
+                witness.signature().hashCode(),
+                witness.classId(),
+                witness.keyHash(),
+                witness.first().traceId(),
+                witness.second().traceId())
+            .reduce(monotonicMicros, Hashing::combineHashes);
+    return new WitnessOffer(witness, complete, occurrenceCount, countId, 0);
   }
 }

@@ -80,6 +80,7 @@ public final class ShardHost {
   private final Peers peers;
   private final CollectorSettings settings;
   private final LateAccesses lateAccesses;
+  private final UnpairedAccesses unpairedAccesses;
   private final WitnessListener listener;
   private final Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
   private List<Shard> shards = List.of();
@@ -90,6 +91,7 @@ public final class ShardHost {
       LateAccesses lateAccesses,
       WitnessListener listener) {
     this.lateAccesses = lateAccesses;
+    this.unpairedAccesses = new UnpairedAccesses(settings);
     this.peers = peers;
     this.settings = settings;
     this.listener = listener;
@@ -139,6 +141,7 @@ public final class ShardHost {
         if (shard.acceptsChunk) {
           shard.resources.addAccess(access);
           lateAccesses.observeAccess(id, receivedMicros, access.getEndMicros());
+          unpairedAccesses.observeAccess(id, receivedMicros, access);
         }
       }
     }
@@ -147,6 +150,9 @@ public final class ShardHost {
   /** Analyzes the accesses before {@code sealedMicros}. */
   public void advanceWatermark(long sealedMicros) {
     lateAccesses.advanceTo(sealedMicros);
+    unpairedAccesses
+        .takeWitnesses(sealedMicros, this::listPatternUsages)
+        .forEach(witness -> listener.onWitness(witness, 0));
     for (Shard shard : shards) {
       if (sealedMicros > 0 && shard.countedThroughMicros == Long.MAX_VALUE) {
         shard.countedThroughMicros =

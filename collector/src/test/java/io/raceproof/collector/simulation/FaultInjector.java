@@ -3,6 +3,7 @@ package io.raceproof.collector.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Starts faults. The caller ends each one, and lets copies be repaired before the next disk is
@@ -33,7 +34,14 @@ final class FaultInjector {
     EMITTER_RESTART,
     EMITTER_PAUSE,
     EMITTER_PARTITION,
-    WITHHELD_BATCH
+    WITHHELD_BATCH,
+    LEADER_CHANGE,
+    FLAPPING_LINK,
+    STARVED_CPU,
+    FIREWALLED_EMITTER_PAUSE,
+    VANISHED_HOST,
+    RETIRED_RUNNING_EMITTER,
+    RETIRED_DISCONNECTED_EMITTER
   }
 
   /** The faults that may overlap any other. */
@@ -138,6 +146,43 @@ final class FaultInjector {
       }
       case EMITTER_PAUSE -> toggleFault(emitter.process::setPaused);
       case EMITTER_PARTITION -> isolateHost(emitter.host, true, true);
+      case LEADER_CHANGE -> {
+        Runnable endOutage = isolateHost(SimulatedCluster.CONTROLLER_HOST, true, true);
+        yield () -> {
+          cluster.controller.startTerm();
+          endOutage.run();
+        };
+      }
+      case FLAPPING_LINK -> {
+        long intervalMicros =
+            cluster.queue.random.nextLong(EventQueue.SECOND / 2, 5 * EventQueue.SECOND);
+        yield repeatFault(
+            () -> isolateHost(collector.host, true, true), intervalMicros, intervalMicros);
+      }
+      case STARVED_CPU ->
+          repeatFault(
+              () -> toggleFault(collector.process::setPaused),
+              cluster.queue.random.nextLong(200_000, EventQueue.SECOND),
+              50_000);
+      case FIREWALLED_EMITTER_PAUSE -> {
+        SimulatedEmitter added = cluster.addEmitter(emitter.origin.service());
+        added.firewalled = true;
+        cluster.queue.runFor(2 * EventQueue.SECOND);
+        yield toggleFault(added.process::setPaused);
+      }
+      case VANISHED_HOST -> {
+        emitter.hostVanished = true;
+        emitter.process.killProcess();
+        cluster.addEmitter(emitter.origin.service());
+        yield emitter::retireAsOperator;
+      }
+      case RETIRED_RUNNING_EMITTER -> emitter::retireAsOperator;
+      case RETIRED_DISCONNECTED_EMITTER -> {
+        Runnable reconnect = isolateHost(emitter.host, true, true);
+        cluster.queue.runFor(cluster.queue.random.nextLong(5 * EventQueue.SECOND));
+        emitter.retireAsOperator();
+        yield reconnect;
+      }
       case WITHHELD_BATCH ->
           toggleFault(withheld -> emitter.withheldSequence = withheld ? emitter.nextSequence : -1);
     };
@@ -167,6 +212,13 @@ final class FaultInjector {
                   cluster.network.setBlocked(host, other, blocked && outgoing);
                   cluster.network.setBlocked(other, host, blocked && incoming);
                 }));
+  }
+
+  private Runnable repeatFault(Supplier<Runnable> start, long activeMicros, long idleMicros) {
+    SimulatedProcess timer = new SimulatedProcess(cluster.queue);
+    timer.repeatTask(
+        activeMicros + idleMicros, () -> cluster.queue.scheduleTask(activeMicros, start.get()));
+    return timer::killProcess;
   }
 
   private static Runnable toggleFault(Consumer<Boolean> setActive) {

@@ -3,6 +3,7 @@ package io.raceproof.collector.simulation;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.leader.LeaderServices;
+import io.raceproof.controller.leader.OccurrenceDeduplicator;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
@@ -52,8 +53,10 @@ public final class InMemoryController
   private final Consumer<Candidate> onCandidate;
   private final ControllerState state = new ControllerState(this);
   private final Map<String, CollectorStatus> statuses = new TreeMap<>();
-  private final Map<Long, Long> registeredMicros = new HashMap<>();
+  private final Map<EmitterRegistration, Long> registeredMicros = new HashMap<>();
+  private final Set<Long> answeredEmitterIds = new HashSet<>();
   private LeaderServices leader;
+  private OccurrenceDeduplicator deduplicator;
   private long occurrenceCount;
   private boolean accepting = true;
   private boolean retaining;
@@ -69,6 +72,7 @@ public final class InMemoryController
 
   /** Discards everything that is not replicated. */
   synchronized void startTerm() {
+    deduplicator = new OccurrenceDeduplicator(getTime());
     leader = new LeaderServices(this, state, this, () -> Configuration.EMPTY, this::getTime);
   }
 
@@ -100,8 +104,9 @@ public final class InMemoryController
       throws IOException {
     leader.runMaintenance();
     for (EmitterRegistration emitter : heartbeat.registrations()) {
-      registeredMicros.putIfAbsent(emitter.origin().emitterId(), clockMicros.getAsLong());
+      registeredMicros.putIfAbsent(emitter, clockMicros.getAsLong());
     }
+    heartbeat.answeredTargets().forEach(target -> answeredEmitterIds.add(target.emitterId()));
     if (heartbeat.status() != null) {
       statuses.put(heartbeat.member().id(), heartbeat.status());
     }
@@ -110,7 +115,10 @@ public final class InMemoryController
 
   @Override
   public synchronized List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
-    occurrenceCount += offers.stream().mapToLong(WitnessOffer::occurrenceCount).sum();
+    occurrenceCount +=
+        offers.stream()
+            .mapToLong(offer -> deduplicator.countNewOccurrences(offer, getTime()))
+            .sum();
     return offers.stream()
         .map(offer -> new OfferDecision(acceptOffer(), 0, retaining && !accepting))
         .toList();
@@ -179,9 +187,12 @@ public final class InMemoryController
   }
 
   Optional<EventCounts> findEventCounts(long emitterId) {
+    return findEmitterStatus(emitterId).map(EmitterStatus::events);
+  }
+
+  Optional<EmitterStatus> findEmitterStatus(long emitterId) {
     return getStatus().emitters().stream()
         .filter(emitter -> emitter.id().equals(EmitterStatus.formatId(emitterId)))
-        .map(EmitterStatus::events)
         .findFirst();
   }
 
@@ -189,9 +200,23 @@ public final class InMemoryController
     return state.getRoster().findEntry(emitterId);
   }
 
-  /** Returns when the emitter joined the roster, or {@link Long#MAX_VALUE}. */
-  public synchronized long getRegisteredMicros(long emitterId) {
-    return registeredMicros.getOrDefault(emitterId, Long.MAX_VALUE);
+  /**
+   * Returns when a heartbeat first showed the emitter alive after {@code micros}, or {@link
+   * Long#MAX_VALUE}.
+   */
+  synchronized long getSignOfLifeReportMicros(long emitterId, long micros) {
+    return registeredMicros.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey().origin().emitterId() == emitterId
+                    && entry.getKey().aliveMicros() > micros)
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  synchronized boolean hasReceivedProbeAnswer(long emitterId) {
+    return answeredEmitterIds.contains(emitterId);
   }
 
   private Instant getTime() {

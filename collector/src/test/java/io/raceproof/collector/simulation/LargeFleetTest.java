@@ -39,8 +39,9 @@ class LargeFleetTest {
     for (int second = 0; second < 45; second++) {
       for (int index = 0; index < FAILING_EMITTER_COUNT; index++) {
         int periodSeconds = List.of(100, 20, 5).get(index % 3);
-        setDisconnected(
-            others.get(index * INSTANCES_PER_SERVICE), second % periodSeconds < periodSeconds - 2);
+        others
+            .get(index * INSTANCES_PER_SERVICE)
+            .setDisconnected(second % periodSeconds < periodSeconds - 2);
       }
       for (int index = 0; index < others.size(); index++) {
         emitRequests(others.get(index), index / INSTANCES_PER_SERVICE, second == 0 ? 50 : 1);
@@ -52,7 +53,7 @@ class LargeFleetTest {
     }
 
     assertEveryRaceIsComplete();
-    others.forEach(emitter -> setDisconnected(emitter, false));
+    others.forEach(emitter -> emitter.setDisconnected(false));
     assertThat(simulation.finishHistory().violations).isEmpty();
   }
 
@@ -60,7 +61,7 @@ class LargeFleetTest {
   void serviceWithoutTrafficAffectsAllPatternsUntilItIsRetired() {
     cluster.addEmitter("idle");
     cluster.queue.runFor(2 * SECOND);
-    setDisconnected(cluster.emitters.get(workload.racingEmitterCount), true);
+    cluster.emitters.get(workload.racingEmitterCount).setDisconnected(true);
     cluster.queue.runFor(300 * SECOND);
     workload.startRace();
     cluster.queue.runFor(20 * SECOND);
@@ -90,7 +91,7 @@ class LargeFleetTest {
     SimulatedEmitter other = cluster.emitters.get(workload.racingEmitterCount);
     workload.emitRead(other, "other:", Bytes.EMPTY);
     cluster.queue.runFor(2 * SECOND);
-    setDisconnected(other, true);
+    other.setDisconnected(true);
 
     workload.responseDelayMicros = 19 * SECOND;
     workload.startRace();
@@ -110,11 +111,6 @@ class LargeFleetTest {
         workload.emitRead(emitter, keyPrefix, Bytes.EMPTY);
       }
     }
-  }
-
-  private void setDisconnected(SimulatedEmitter emitter, boolean disconnected) {
-    cluster.collectors.forEach(
-        collector -> cluster.network.setBlocked(emitter.host, collector.host, disconnected));
   }
 
   private void assertEveryRaceIsComplete() {

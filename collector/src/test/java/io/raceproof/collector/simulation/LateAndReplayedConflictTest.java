@@ -8,10 +8,13 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Conflicts that a shard receives late or for the second time. The retention is 45 s. */
 class LateAndReplayedConflictTest {
@@ -34,6 +37,30 @@ class LateAndReplayedConflictTest {
               assertThat(candidate.missingEvidence())
                   .anyMatch(evidence -> evidence.emitterId() == lateEmitter.origin.emitterId());
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {44, 46, 48, 60, 150})
+  void conflictPastTheRetentionGetsAnIncompleteCandidate(int delaySeconds) {
+    runDelayedRace(delaySeconds, false);
+    assertThat(cluster.history.candidates)
+        .isNotEmpty()
+        .allSatisfy(
+            candidate -> {
+              assertThat(ConflictSummary.of(candidate).resources()).containsExactly("stock:1");
+              assertThat(candidate.missingEvidence())
+                  .anyMatch(evidence -> evidence.emitterId() == lateEmitter.origin.emitterId());
+            });
+  }
+
+  @Test
+  void offerWhoseReplyIsLostCountsOnce() {
+    IntStream.range(0, 20).forEach(count -> simulation.workload.startRace());
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = true);
+    cluster.queue.runFor(10 * SECOND);
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = false);
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(cluster.controller.getOccurrenceCount()).isEqualTo(20);
   }
 
   @Test

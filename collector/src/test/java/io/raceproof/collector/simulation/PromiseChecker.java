@@ -10,15 +10,17 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -30,8 +32,6 @@ final class PromiseChecker {
   static final String COMPLETENESS = "completeness";
   static final String OPEN_LOSS = "open loss";
   private static final int RACE_EVENT_COUNT = 10;
-  private static final long HORIZON_MICROS =
-      TimeUnit.MICROSECONDS.convert(SimulatedCluster.SETTINGS.horizon());
   private static final long DEADLINE_MICROS = SimulatedCluster.SETTINGS.getWindowDeadlineMicros();
 
   /** Collectors judge lateness on their own clocks. */
@@ -40,6 +40,7 @@ final class PromiseChecker {
   private final SimulatedCluster cluster;
   private final History history;
   private final Map<EventId, History.SentBatch> batchesByEvent = new HashMap<>();
+  private final Map<Long, Set<String>> servicesByPattern = new HashMap<>();
   private final Map<Long, List<Event>> eventsByTrace;
 
   private final Map<Long, List<History.SentBatch>> batchesByEmitter;
@@ -57,6 +58,17 @@ final class PromiseChecker {
                 sent.batch
                     .decodeEvents()
                     .forEach(event -> batchesByEvent.put(event.getId(), sent)));
+    for (Event event : history.emittedEvents) {
+      event
+          .accesses()
+          .forEach(
+              access ->
+                  servicesByPattern
+                      .computeIfAbsent(
+                          KeyPattern.hashPattern(access.resource().key()),
+                          unused -> new HashSet<>())
+                      .add(event.origin().service()));
+    }
     batchesByEmitter =
         history.batches.values().stream()
             .collect(Collectors.groupingBy(sent -> sent.batch.header().id().emitterId()));
@@ -111,13 +123,7 @@ final class PromiseChecker {
     if (events.size() < RACE_EVENT_COUNT
         || !events.stream()
             .allMatch(
-                event ->
-                    findBatch(event)
-                        .filter(
-                            sent ->
-                                sent.acknowledgedMicros
-                                    < race.startMicros() + HORIZON_MICROS - CLOCK_ERROR_MICROS)
-                        .isPresent())) {
+                event -> findBatch(event).filter(History.SentBatch::isAcknowledged).isPresent())) {
       return;
     }
     List<Candidate> candidates =
@@ -169,6 +175,7 @@ final class PromiseChecker {
 
   private void checkCandidateIsComplete(Candidate candidate) {
     Witness witness = candidate.witness();
+    Set<String> services = servicesByPattern.get(witness.signature().patternId());
     for (EventId access : List.of(witness.first(), witness.second())) {
       if (!candidate
           .findTrace(access.traceId())
@@ -190,12 +197,12 @@ final class PromiseChecker {
       long windowEndMicros = Windows.getEnd(event.position().startMicros());
       long deadlineMicros = windowEndMicros + DEADLINE_MICROS + CLOCK_ERROR_MICROS;
       if (!event.accesses().isEmpty()
-          && KeyPattern.hashPattern(event.accesses().get(0).resource().key())
-              == witness.signature().patternId()
-          && cluster.controller.getRegisteredMicros(event.origin().emitterId())
+          && services.contains(event.origin().service())
+          && cluster.controller.getSignOfLifeReportMicros(event.origin().emitterId(), 0)
               < windowEndMicros - CLOCK_ERROR_MICROS
           && findBatch(event).filter(sent -> sent.firstDeliveredMicros <= deadlineMicros).isEmpty()
-          && !isInFlightOnAnotherKey(event, witness, deadlineMicros)) {
+          && !isInFlightOnAnotherKey(event, witness, deadlineMicros)
+          && !isHiddenByOperator(event)) {
         reportViolation(
             COMPLETENESS,
             "the candidate at "
@@ -222,11 +229,31 @@ final class PromiseChecker {
                         && access.startMicros() <= event.position().startMicros());
   }
 
+  /**
+   * Windows cannot wait for an emitter from an operator's wrong retirement until a collector has
+   * reported a later batch.
+   */
+  private boolean isHiddenByOperator(Event event) {
+    long micros = event.position().startMicros();
+    return cluster.emitters.stream()
+        .filter(emitter -> emitter.origin.equals(event.origin()))
+        .flatMap(emitter -> emitter.operatorRetirementMicros.stream())
+        .anyMatch(
+            retiredMicros ->
+                retiredMicros < micros
+                    && cluster.controller.getSignOfLifeReportMicros(
+                            event.origin().emitterId(),
+                            new Retirement(0, Retirement.Cause.OPERATOR, retiredMicros)
+                                .getEndMicros())
+                        >= Windows.getEnd(micros) - CLOCK_ERROR_MICROS);
+  }
+
   private void checkLossIsOpen(SimulatedEmitter emitter) {
     long emitterId = emitter.origin.emitterId();
     if (!emitter.process.isAlive() && !emitter.session.isFinished()) {
       if (cluster.controller.findRosterEntry(emitterId).isPresent()
-          && findRetirement(emitter).isEmpty()) {
+          && findRetirement(emitter).isEmpty()
+          && (isDeathObservable(emitter) || !hasAlert(emitterId))) {
         reportViolation(OPEN_LOSS, "the killed " + emitter.host + " was not retired");
       }
       return;
@@ -285,6 +312,16 @@ final class PromiseChecker {
               + ", expected "
               + expected);
     }
+  }
+
+  private boolean isDeathObservable(SimulatedEmitter emitter) {
+    return !emitter.hostVanished
+        && cluster.controller.hasReceivedProbeAnswer(emitter.origin.emitterId());
+  }
+
+  private boolean hasAlert(long emitterId) {
+    return cluster.controller.getStatus().alerts().stream()
+        .anyMatch(alert -> alert.contains("emitters retire " + EmitterStatus.formatId(emitterId)));
   }
 
   private Optional<History.SentBatch> findBatch(Event event) {

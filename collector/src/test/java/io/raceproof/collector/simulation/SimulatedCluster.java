@@ -37,11 +37,12 @@ final class SimulatedCluster {
     collector.startProcess();
   }
 
-  void addEmitter(String service) {
+  SimulatedEmitter addEmitter(String service) {
     emitters.add(
         new SimulatedEmitter(
             this,
             new Origin(queue.random.nextLong(), service, "emitter" + emitters.size(), "build")));
+    return emitters.get(emitters.size() - 1);
   }
 
   SimulatedCollector getCollector(String dataAddress) {

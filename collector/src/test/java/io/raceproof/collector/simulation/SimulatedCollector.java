@@ -44,6 +44,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   CollectorNode node;
   long diskDelayMicros;
   long replayDelayMicros;
+  boolean losesOfferReplies;
 
   /** The rate at which the thread processes batches. */
   long cpuBytesPerSecond = Long.MAX_VALUE;
@@ -126,7 +127,11 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
 
   @Override
   public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException {
-    return callController(() -> cluster.controller.offerWitnesses(offers));
+    List<OfferDecision> decisions = callController(() -> cluster.controller.offerWitnesses(offers));
+    if (losesOfferReplies) {
+      throw new IOException("the reply to the offers was lost");
+    }
+    return decisions;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,6 +44,7 @@ final class SimulatedEmitter implements Transport {
   boolean firewalled;
 
   boolean hostVanished;
+  final List<Long> operatorRetirementMicros = new ArrayList<>();
   long nextSequence;
   private final SimulatedCluster cluster;
   private @Nullable Connection connection;
@@ -87,6 +89,19 @@ final class SimulatedEmitter implements Transport {
 
   long readMicros() {
     return session.getBuffer().getClock().readMicros();
+  }
+
+  /** Does nothing if the emitter is not on the roster. */
+  void retireAsOperator() {
+    if (cluster.controller.findRosterEntry(origin.emitterId()).isPresent()) {
+      cluster.controller.retireEmitter(host);
+      operatorRetirementMicros.add(cluster.queue.getNowMicros());
+    }
+  }
+
+  void setDisconnected(boolean disconnected) {
+    cluster.collectors.forEach(
+        collector -> cluster.network.setBlocked(host, collector.host, disconnected));
   }
 
   void beginShutdown() {

@@ -15,6 +15,8 @@ final class Simulation {
   private static final int OVERLAPPING_FAULT_COUNT = 5;
   private static final long RACE_INTERVAL_MICROS = 700_000;
   private static final long MAX_FAULT_MICROS = 24 * SECOND;
+  private static final long MAX_LONG_FAULT_MICROS = 180 * SECOND;
+  private static final int LONG_FAULT_PERIOD = 8;
   private static final long MAX_REPLAY_MICROS = 6 * SECOND;
   private static final long REPAIR_MICROS = 8 * SECOND;
   private static final long SETTLE_MICROS = 27 * SECOND;
@@ -61,6 +63,11 @@ final class Simulation {
       for (Fault fault : faults) {
         endings.add(injector.startFault(fault));
         cluster.queue.runFor(cluster.queue.random.nextLong(MAX_FAULT_MICROS / faults.size()));
+      }
+      // No promise covers a batch of which both copies are away for longer than the retention.
+      if (cluster.queue.random.nextInt(LONG_FAULT_PERIOD) == 0
+          && !faults.contains(Fault.EMPTY_DISK_AND_PAUSED_PEER)) {
+        cluster.queue.runFor(cluster.queue.random.nextLong(MAX_LONG_FAULT_MICROS));
       }
       endings.forEach(Runnable::run);
       cluster.queue.runFor(REPAIR_MICROS);

@@ -36,10 +36,12 @@ final class AdmissionService implements CandidateSink {
   private final UntestedClasses untested;
   private final Reservations reservations = new Reservations();
   private final OfferPolicy policy;
+  private final OccurrenceDeduplicator deduplicator;
   private final Map<Signature, Long> unsavedOccurrences = new LinkedHashMap<>();
 
   AdmissionService(StateAccess access, NodeService nodes, UntestedClasses untested) {
     this.access = access;
+    this.deduplicator = new OccurrenceDeduplicator(access.getTime());
     this.nodes = nodes;
     this.untested = untested;
     this.policy = new OfferPolicy(reservations, untested);
@@ -74,9 +76,9 @@ final class AdmissionService implements CandidateSink {
           Instant now = access.getTime();
           reservations.removeExpired(now);
           for (WitnessOffer offer : offers) {
-            if (offer.occurrenceCount() > 0) {
-              unsavedOccurrences.merge(
-                  offer.witness().signature(), offer.occurrenceCount(), Long::sum);
+            long count = deduplicator.countNewOccurrences(offer, now);
+            if (count > 0) {
+              unsavedOccurrences.merge(offer.witness().signature(), count, Long::sum);
             }
           }
           QueueCapacity capacity = QueueCapacity.measureQueue(state, slotCount);

@@ -163,7 +163,8 @@ public final class SignatureHistory {
   /** A complete witness of the same class replaces the incomplete one. */
   void clearIncomplete(Witness witness) {
     if (incomplete != null
-        && WitnessClass.of(incomplete.witness()).equals(WitnessClass.of(witness))) {
+        && (incomplete.witness().isUnpaired()
+            || WitnessClass.of(incomplete.witness()).equals(WitnessClass.of(witness)))) {
       incomplete = null;
     }
   }

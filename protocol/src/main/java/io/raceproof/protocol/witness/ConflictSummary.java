@@ -63,7 +63,7 @@ public record ConflictSummary(
             .distinct()
             .collect(Collectors.joining(" and "));
     String summary =
-        "Conflicting accesses to "
+        (witness.isUnpaired() ? "Unchecked access to " : "Conflicting accesses to ")
             + (resources.isEmpty() ? "an unidentified key" : resources.get(0))
             + (endpoints.isEmpty() ? "" : " in " + endpoints);
     // Sums make both hashes independent of the order of the accesses.

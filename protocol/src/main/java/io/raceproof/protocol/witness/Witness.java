@@ -48,4 +48,9 @@ public record Witness(
         endMicros,
         List.of());
   }
+
+  /** Whether the access came too late to meet any other. Such a witness is never complete. */
+  public boolean isUnpaired() {
+    return first.equals(second) && !missingEvidence.isEmpty();
+  }
 }

@@ -138,6 +138,7 @@ public final class Node implements AutoCloseable {
             configuration::getConfiguration);
     components.push(controller);
     WebhookSender sender = new WebhookSender(options.member().apiUrl(), Clock.systemUTC());
+    SilenceAnnouncer silences = new SilenceAnnouncer(sender, Clock.systemUTC());
     components.push(
         PeriodicTask.start(
             "webhook",
@@ -146,6 +147,7 @@ public final class Node implements AutoCloseable {
               Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
               if (webhook.isPresent() && controller.isLeader()) {
                 sender.announceFindings(webhook.get(), controller.getService(FindingStore.class));
+                silences.announceIfDue(webhook.get(), controller.getService(StatusSource.class));
               }
             }));
     return controller;

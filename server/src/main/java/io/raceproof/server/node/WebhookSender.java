@@ -88,18 +88,28 @@ final class WebhookSender {
 
   private void postFinding(ServerConfiguration.Webhook webhook, Finding finding)
       throws IOException {
-    String url =
-        (webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl())
-            + "/findings/"
-            + finding.id();
-    byte[] body = Json.encodeValue(new Payload(formatText(finding, url), url, finding));
+    String url = getBaseUrl(webhook) + "/findings/" + finding.id();
+    postPayload(
+        webhook,
+        finding.id() + "@" + finding.confirmedAt(),
+        new Payload(formatText(finding, url), url, finding));
+  }
+
+  String getBaseUrl(ServerConfiguration.Webhook webhook) {
+    return webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl();
+  }
+
+  /** Throws unless the response has a 2xx status. */
+  void postPayload(ServerConfiguration.Webhook webhook, String deliveryId, Record payload)
+      throws IOException {
+    byte[] body = Json.encodeValue(payload);
     String timestamp = Long.toString(clock.instant().getEpochSecond());
     HttpRequest.Builder request =
         HttpRequest.newBuilder(webhook.url())
             .timeout(REQUEST_TIMEOUT)
             .header("Content-Type", "application/json")
             .header("Raceproof-Timestamp", timestamp)
-            .header("Raceproof-Delivery", finding.id() + "@" + finding.confirmedAt())
+            .header("Raceproof-Delivery", deliveryId)
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     if (!webhook.secret().isEmpty()) {
       request.header(
@@ -125,7 +135,6 @@ final class WebhookSender {
     }
   }
 
-  /** Escapes Slack's three control characters, so that a key cannot form a link or a mention. */
   private static String formatText(Finding finding, String url) {
     String owners =
         finding.owners().isEmpty() ? "" : "\nOwners: " + String.join(", ", finding.owners());
@@ -137,7 +146,12 @@ final class WebhookSender {
             + "\nServices: "
             + String.join(", ", finding.services())
             + owners;
-    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;") + "\n" + url;
+    return escapeText(text) + "\n" + url;
+  }
+
+  /** Escapes Slack's three control characters, so that a name cannot form a link or a mention. */
+  static String escapeText(String text) {
+    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 
   private static String computeSignature(String secret, String timestamp, byte[] body) {
