@@ -12,6 +12,7 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.OperationQuery;
@@ -36,6 +37,7 @@ public final class Collector implements OperationSource, Closeable {
 
   private volatile @Nullable LookupClient lookups;
 
+  private volatile @Nullable ExampleSource examples;
   private volatile BooleanSupplier readiness = () -> false;
 
   private Collector(FileDisk disk) {
@@ -70,6 +72,10 @@ public final class Collector implements OperationSource, Closeable {
     }
   }
 
+  public ExampleSource getExamples() {
+    return Objects.requireNonNull(examples);
+  }
+
   /** See {@link CollectorNode#isReady}. */
   public boolean isReady() {
     return readiness.getAsBoolean();
@@ -96,6 +102,7 @@ public final class Collector implements OperationSource, Closeable {
             sink);
     SocketPeerNetwork network = new SocketPeerNetwork(options, scheduler, resolver);
     CollectorNode node = new CollectorNode(options.member(), options.settings(), platform, network);
+    examples = node.startExampleService(options.logDirectory().resolve("examples"), platform);
     DataServer.bindPort(options, scheduler, node, network);
     lookups = node.getLookupClient();
     node.startTimers();

@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.sample.Backoff;
+import org.springframework.scheduling.concurrent.ConcurrentTaskScheduler;
+import org.springframework.scheduling.support.CronTrigger;
 import org.springframework.security.crypto.factory.PasswordEncoderFactories;
 
 /** An ordinary service with one endpoint for each way of waiting that a sandbox must control. */
@@ -62,6 +64,11 @@ public final class SampleService {
         () -> callDependency("frequent-job").join(), 10, 10, MILLISECONDS);
     scheduler.scheduleWithFixedDelay(new HourlyJob(), 1, 1, HOURS);
     timer.schedule(new HourlyTimerTask(), HOURS.toMillis(1), HOURS.toMillis(1));
+    scheduler.schedule(new ReschedulingJob(), 1, HOURS);
+    scheduler.schedule(new SingleJob(), 1, HOURS);
+    var springScheduler = new ConcurrentTaskScheduler(scheduler);
+    springScheduler.schedule(new FrequentCronJob(), new CronTrigger("*/20 * * * * *"));
+    springScheduler.schedule(new DaytimeCronJob(), new CronTrigger("0 * 9-17 * * *"));
     new Thread(new HourlyLoop()).start();
     new Thread(this::pollQueue).start();
     HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
@@ -219,10 +226,24 @@ public final class SampleService {
     }
   }
 
-  private final class HourlyJob implements Runnable {
+  private class SingleJob implements Runnable {
     @Override
     public void run() {
       callDependency("hourly-job").join();
+    }
+  }
+
+  private final class HourlyJob extends SingleJob {}
+
+  private final class FrequentCronJob extends SingleJob {}
+
+  private final class DaytimeCronJob extends SingleJob {}
+
+  private final class ReschedulingJob extends SingleJob {
+    @Override
+    public void run() {
+      super.run();
+      scheduler.schedule(this, 2, HOURS);
     }
   }
 }

@@ -12,15 +12,18 @@ import io.raceproof.protocol.gate.AgentMessage.TimerKind;
  */
 final class DelayedTasks {
   private final HostClient host;
-  private final WeakIdentityMap<Object, String> jobNames = new WeakIdentityMap<>();
+  private final WeakIdentityMap<Object, Job> jobs = new WeakIdentityMap<>();
   private final WeakIdentityMap<Object, Long> requestIds = new WeakIdentityMap<>();
+
+  private record Job(String name, long periodNanos) {}
 
   DelayedTasks(HostClient host) {
     this.host = host;
   }
 
-  void setJobName(Object scheduledTask, String jobName) {
-    jobNames.put(scheduledTask, jobName);
+  /** {@code periodNanos} is 0 for a task that runs once. */
+  void registerJob(Object scheduledTask, String jobName, long periodNanos) {
+    jobs.put(scheduledTask, new Job(jobName, periodNanos));
   }
 
   /**
@@ -29,17 +32,22 @@ final class DelayedTasks {
    * @param start makes the task run at once, without blocking
    */
   boolean holdTask(Object scheduledTask, TimerKind kind, long delayNanos, Runnable start) {
-    String jobName = jobNames.get(scheduledTask);
-    Task owner = jobName == null ? Tracer.getCurrentTask() : null;
+    Job job = jobs.get(scheduledTask);
+    Task owner = job == null ? Tracer.getCurrentTask() : null;
     boolean held =
         kind == TimerKind.PERIODIC_JOB
-            ? jobName != null
-            : delayNanos > 0 && (jobName != null || owner != null);
+            ? job != null
+            : delayNanos > 0 && (job != null || owner != null);
     if (held) {
       requestIds.put(
           scheduledTask,
           host.sendRequest(
-              VirtualTime.describeTimer(owner, kind, delayNanos, jobName == null ? "" : jobName),
+              VirtualTime.describeTimer(
+                  owner,
+                  kind,
+                  delayNanos,
+                  job == null ? "" : job.name,
+                  job == null ? 0 : job.periodNanos),
               reply -> start.run()));
     }
     return held;

@@ -83,9 +83,15 @@ final class SchedulerAdvice {
   }
 
   @After(type = EXECUTOR_TASK, method = "<init>(")
-  static void saveJobName(@This Object task, @Argument(1) Object body) {
+  static void registerJob(@This Object task, @Argument(1) Object body) {
     if (body instanceof JobRunnable job) {
-      getDelayedTasks().setJobName(task, job.name());
+      // A negative period is a fixed delay.
+      long periodNanos = Math.abs(JdkInternals.readNumber(task.getClass(), "period", task));
+      getDelayedTasks()
+          .registerJob(
+              task,
+              job.name(),
+              periodNanos != 0 ? periodNanos : SpringTriggers.findPeriod(job.body()).toNanos());
     }
   }
 

@@ -44,13 +44,13 @@ final class TimerAdvice {
   private static boolean holdRun(Object queue, TimerTask task, long delayMillis) {
     DelayedTasks delayedTasks = ReplayBackend.getInstalled().getDelayedTasks();
     String jobName = ScheduledJobs.findTimerJobName(task);
+    long periodMillis = Math.abs(JdkInternals.readNumber(TimerTask.class, "period", task));
     if (jobName != null) {
-      delayedTasks.setJobName(task, jobName);
+      delayedTasks.registerJob(task, jobName, TimeUnit.MILLISECONDS.toNanos(periodMillis));
     }
-    boolean periodic = JdkInternals.readNumber(TimerTask.class, "period", task) != 0;
     return delayedTasks.holdTask(
         task,
-        periodic ? TimerKind.PERIODIC_JOB : TimerKind.DELAYED_JOB,
+        periodMillis != 0 ? TimerKind.PERIODIC_JOB : TimerKind.DELAYED_JOB,
         TimeUnit.MILLISECONDS.toNanos(delayMillis),
         () -> runTaskNow(queue, task));
   }

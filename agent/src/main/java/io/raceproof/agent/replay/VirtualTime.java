@@ -30,14 +30,15 @@ final class VirtualTime {
 
   /** Describes a timer of {@code task}, or of no trace if that is null. */
   static AgentMessage.TimerStarted describeTimer(
-      @Nullable Task task, TimerKind kind, long nanos, String jobName) {
+      @Nullable Task task, TimerKind kind, long nanos, String jobName, long periodNanos) {
     return new AgentMessage.TimerStarted(
         Thread.currentThread().getId(),
         kind,
         task == null ? 0 : task.getTraceId(),
         task == null ? StepPath.ROOT : task.getNextStepPath(),
         nanos,
-        jobName);
+        jobName,
+        periodNanos);
   }
 
   /** Returns null for a task outside the current run, which consumes real values. */
@@ -126,7 +127,7 @@ final class VirtualTime {
       Thread waiter = Thread.currentThread();
       requestId =
           host.sendRequest(
-              describeTimer(task, kind, nanos, ""),
+              describeTimer(task, kind, nanos, "", 0),
               reply -> {
                 if (task != null && task.getBackendState() instanceof TaskValueSource values) {
                   values.advanceClocks(nanos);

@@ -40,6 +40,11 @@ final class AccessLinker {
     }
   }
 
+  /** Returns the index of the key's latest entry, or {@link AccessLog#NONE}. */
+  long findLatestIndex(long keyHash) {
+    return keyHeads.getHead(Hashing.mixBits(keyHash));
+  }
+
   long getBytes() {
     return keyHeads.getBytes() + traceHeads.getBytes();
   }

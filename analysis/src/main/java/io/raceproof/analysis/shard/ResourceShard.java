@@ -1,9 +1,14 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessView;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.PatternUsage;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Reduces the accesses to a set of keys to a few witnesses per signature and class, in time linear
@@ -25,6 +30,8 @@ public final class ResourceShard {
 
   /** Links are int32 distances. */
   private static final long MAX_LOG_SIZE = 1L << 30;
+
+  private static final int MAX_RECENT_ACCESS_COUNT = 256;
 
   private final long horizonMicros;
   private final long retentionMicros;
@@ -101,6 +108,24 @@ public final class ResourceShard {
 
   public List<PatternUsage> listPatternUsages() {
     return profiles.listPatternUsages();
+  }
+
+  /** Returns each site's latest read that found a value, among the key's recent accesses. */
+  public List<AccessRecord> listLatestReads(long keyHash) {
+    Map<Long, AccessRecord> readsBySite = new LinkedHashMap<>();
+    LongStream.iterate(
+            linker.findLatestIndex(keyHash),
+            index -> index != AccessLog.NONE,
+            index -> log.getLink(index, AccessLog.Link.PREVIOUS_ON_KEY))
+        .limit(MAX_RECENT_ACCESS_COUNT)
+        .mapToObj(log::getAccess)
+        .filter(
+            access ->
+                access.keyHash() == keyHash
+                    && access.type().isRead()
+                    && access.before().kind() != ValueSummary.Kind.ABSENT)
+        .forEach(read -> readsBySite.putIfAbsent(read.site().siteId(), read));
+    return List.copyOf(readsBySite.values());
   }
 
   /** Returns the most accessed keys of the last few seconds, in descending rate. */

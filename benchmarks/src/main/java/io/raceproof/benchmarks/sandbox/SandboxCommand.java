@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.sandbox;
 
 import io.raceproof.benchmarks.BenchOptions;
+import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.Directories;
@@ -127,7 +128,7 @@ public final class SandboxCommand implements Callable<Integer> {
         new SandboxWorker(
             "bench",
             queue,
-            (query, nearMicros) -> List.of(),
+            CollectorDirectory.NONE,
             corpus::buggyBuild,
             sandboxOptions,
             workDirectory)) {

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a witness's windows are complete and whether a trace is whole. */
-final class TraceCompleteness {
+public final class TraceCompleteness {
   /** How long after a trace's last known event its detached work is still waited for. */
   private static final long SETTLE_MICROS = 250_000;
 
@@ -96,7 +96,7 @@ final class TraceCompleteness {
    * Returns a description of the first event that the other events imply and {@code trace} lacks,
    * or null. Entries and calls are recorded when they end, so it may still be in progress.
    */
-  static @Nullable String findMissingPart(Trace trace) {
+  public static @Nullable String findMissingPart(Trace trace) {
     if (trace.findRootEntry().isEmpty()) {
       return "its root entry";
     }

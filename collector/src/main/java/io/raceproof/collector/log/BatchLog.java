@@ -50,6 +50,7 @@ public final class BatchLog {
   private final List<Append> queue = new ArrayList<>();
   private final Map<BatchId, LogEntry> entriesById = new HashMap<>();
   private @Nullable Segment openSegment;
+  private Consumer<Batch> appendListener = batch -> {};
   private long openedMicros;
   private long nextSegmentId;
   private long nextCommitMicros;
@@ -82,6 +83,11 @@ public final class BatchLog {
               .min()
               .orElse(0);
     }
+  }
+
+  /** Sets the listener for each batch that becomes durable, owned or not. */
+  public void setAppendListener(Consumer<Batch> listener) {
+    appendListener = listener;
   }
 
   /** Appends {@code batch} in the next group commit, then runs one of the callbacks. */
@@ -281,6 +287,7 @@ public final class BatchLog {
         writtenBytes += length;
         freeBytes -= length;
         append.onDurable.accept(entry);
+        appendListener.accept(append.batch);
       } else {
         append.onFailure.run();
       }

@@ -4,6 +4,7 @@ import io.raceproof.analysis.window.Coverage;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.candidate.CandidatePipeline;
+import io.raceproof.collector.example.ExampleService;
 import io.raceproof.collector.ingest.Admission;
 import io.raceproof.collector.ingest.Ingestor;
 import io.raceproof.collector.ingest.Refusal;
@@ -27,9 +28,11 @@ import io.raceproof.collector.window.WindowCounter;
 import io.raceproof.collector.window.WindowMonitor;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +108,25 @@ public final class CollectorNode {
     scheduler.scheduleTask(READINESS_TIMEOUT_MICROS, () -> ready = true);
     scheduler.repeatTask(TICK_MICROS, this::runTick);
     scheduler.repeatTask(MAINTENANCE_MICROS, this::runMaintenance);
+  }
+
+  /**
+   * Starts to keep example traces in {@code directory}. Call it before the node receives batches.
+   */
+  public ExampleSource startExampleService(Path directory, Platform platform) throws IOException {
+    ExampleService examples =
+        new ExampleService(
+            directory,
+            platform.scheduler(),
+            platform.createWorker("examples"),
+            (keys, onResult) ->
+                lookupClient.startLookup(
+                    keys,
+                    found -> onResult.accept(found.events()),
+                    () -> onResult.accept(List.of())),
+            shards::listLatestReads);
+    log.setAppendListener(examples::observeBatch);
+    return examples;
   }
 
   public LookupClient getLookupClient() {

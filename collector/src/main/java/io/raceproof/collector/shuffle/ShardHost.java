@@ -6,6 +6,7 @@ import io.raceproof.analysis.shard.WitnessListener;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
@@ -199,6 +200,13 @@ public final class ShardHost {
 
   public List<PatternUsage> listPatternUsages() {
     return shards.stream().flatMap(shard -> shard.resources.listPatternUsages().stream()).toList();
+  }
+
+  /** See {@link ResourceShard#listLatestReads}. Empty for a key of another collector. */
+  public List<AccessRecord> listLatestReads(long keyHash) {
+    return shards.stream()
+        .flatMap(shard -> shard.resources.listLatestReads(keyHash).stream())
+        .toList();
   }
 
   public List<CollectorStatus.HotKey> listHotKeys() {

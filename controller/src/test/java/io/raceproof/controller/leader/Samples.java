@@ -113,6 +113,7 @@ final class Samples {
             List.of(),
             List.of(new Origin(1, SERVICE, "pod", "build-1")),
             List.of(),
+            List.of(),
             List.of()));
   }
 

@@ -2,6 +2,7 @@ package io.raceproof.protocol.finding;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.witness.ReaderExamples;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param liveServices the processes whose real builds ran
  * @param borrowedEvents the reads and calls that the replay needed beyond its candidate's traces
+ * @param readerExamples the readers that the replay consulted
  */
 public record Proof(
     Diagnosis diagnosis,
@@ -22,13 +24,16 @@ public record Proof(
     List<Outcome> references,
     List<Origin> liveServices,
     List<StubbedCall> stubbedCalls,
-    List<Event> borrowedEvents) {
-  /** The stored form may omit {@code borrowedEvents}. */
+    List<Event> borrowedEvents,
+    List<ReaderExamples> readerExamples) {
+  /** The stored form may omit {@code borrowedEvents} and {@code readerExamples}. */
   public Proof {
     borrowedEvents = List.copyOf(Objects.requireNonNullElse(borrowedEvents, List.of()));
+    readerExamples = List.copyOf(Objects.requireNonNullElse(readerExamples, List.of()));
   }
 
-  public Proof withBorrowedEvents(List<Event> events) {
+  /** Adds what the replay fetched from the collectors. */
+  public Proof withFetchedEvidence(List<Event> events, List<ReaderExamples> examples) {
     return new Proof(
         diagnosis,
         evidence,
@@ -38,7 +43,8 @@ public record Proof(
         references,
         liveServices,
         stubbedCalls,
-        events);
+        events,
+        examples);
   }
 
   /** Returns the services that ran, starting with those whose steps are part of the harm. */

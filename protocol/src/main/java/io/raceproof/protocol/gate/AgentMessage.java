@@ -41,6 +41,8 @@ public sealed interface AgentMessage {
    *
    * @param traceId 0 outside a trace
    * @param jobName the name under which a scheduled task's runs are recorded; otherwise empty
+   * @param periodNanos the longest time between two runs of the job, if its scheduler declares one;
+   *     otherwise 0
    */
   record TimerStarted(
       long threadId,
@@ -48,7 +50,8 @@ public sealed interface AgentMessage {
       long traceId,
       StepPath path,
       long durationNanos,
-      String jobName)
+      String jobName,
+      long periodNanos)
       implements AgentMessage {}
 
   /** The request with this frame's id no longer waits for a reply. */

@@ -75,6 +75,7 @@ final class AgentMessageCodec {
       timer.path().writeTo(writer);
       writer.writeLong(timer.durationNanos());
       writer.writeString(timer.jobName());
+      writer.writeLong(timer.periodNanos());
     } else if (message instanceof AgentMessage.EventCompleted completed) {
       writer.writeEnum(Type.EVENT_COMPLETED);
       EventCodec.writeEvent(writer, completed.event());
@@ -109,7 +110,8 @@ final class AgentMessageCodec {
               reader.readLong(),
               StepPath.readFrom(reader),
               reader.readLong(),
-              reader.readString());
+              reader.readString(),
+              reader.readLong());
       case HOOK_FAILED -> new AgentMessage.HookFailed(reader.readString(), reader.readString());
       case WITHDRAWN -> new AgentMessage.Withdrawn();
       case EVENT_COMPLETED -> new AgentMessage.EventCompleted(EventCodec.readEvent(reader));

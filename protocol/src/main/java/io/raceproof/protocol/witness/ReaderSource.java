@@ -10,7 +10,9 @@ public interface ReaderSource {
 
   /**
    * Returns one whole trace for each endpoint, consumer or job that reads a key of the same pattern
-   * or table as one of {@code keys}, and for each job that writes one.
+   * or table as one of {@code keys}, and for each job that writes one. Each is followed by the
+   * traces of the deliveries that it caused. Throws {@link
+   * io.raceproof.protocol.finding.SandboxException} if no collector answers.
    */
   List<Trace> findReaders(List<Resource> keys);
 }

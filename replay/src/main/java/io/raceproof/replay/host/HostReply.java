@@ -20,4 +20,5 @@ public record HostReply(
     Set<String> warmServices,
     Set<String> buildPaths,
     int storeCount,
-    List<ClassList> classLists) {}
+    List<ClassList> classLists)
+    implements HostMessage {}

@@ -3,11 +3,15 @@ package io.raceproof.replay.host;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ClassArchive;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A job that a worker sends to its {@link SandboxHost}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "request")
@@ -15,6 +19,7 @@ import java.util.Map;
   @JsonSubTypes.Type(HostRequest.ProveCandidate.class),
   @JsonSubTypes.Type(HostRequest.RerunBundle.class),
   @JsonSubTypes.Type(HostRequest.CheckService.class),
+  @JsonSubTypes.Type(HostRequest.SupplyReaders.class),
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
@@ -22,6 +27,10 @@ public sealed interface HostRequest {
       implements HostRequest {}
 
   record RerunBundle(Bundle bundle, Declarations declarations) implements HostRequest {}
+
+  /** Answers a {@link HostMessage.ReaderQuery}. */
+  record SupplyReaders(List<Trace> traces, Verdict.@Nullable Inconclusive failure)
+      implements HostRequest {}
 
   record CheckService(String service) implements HostRequest {}
 

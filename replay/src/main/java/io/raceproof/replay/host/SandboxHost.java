@@ -5,6 +5,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.sandbox.testbed.ClassSharing;
@@ -26,7 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,10 @@ public final class SandboxHost {
   private final StoreSet stores;
   private final LocalTestbed testbed;
 
-  private SandboxHost(TestbedSettings settings) throws IOException {
+  private final ReaderSource workerReaders;
+
+  private SandboxHost(TestbedSettings settings, ReaderSource workerReaders) throws IOException {
+    this.workerReaders = workerReaders;
     stores =
         new StoreSet(
             new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
@@ -61,7 +65,7 @@ public final class SandboxHost {
     Thread reader = new Thread(() -> readRequests(pipe, requests), "host-requests");
     reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     reader.start();
-    SandboxHost host = new SandboxHost(settings);
+    SandboxHost host = new SandboxHost(settings, new WorkerReaders(pipe, requests));
     pipe.writeMessage(host.createReply(null, null));
     var unused =
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "memory-limit"))
@@ -82,8 +86,8 @@ public final class SandboxHost {
       return createReply(
           replayCandidate(
               prove.candidate(),
-              candidate ->
-                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses())
+              (candidate, readers) ->
+                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses(), readers)
                       .proveCandidate(candidate)),
           null);
     }
@@ -92,8 +96,8 @@ public final class SandboxHost {
       return createReply(
           replayCandidate(
               bundle.candidate(),
-              candidate ->
-                  new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE)
+              (candidate, readers) ->
+                  new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE, readers)
                       .rerunBundle(new Bundle(bundle.finding(), candidate, bundle.proof()))),
           null);
     }
@@ -104,7 +108,8 @@ public final class SandboxHost {
     return createReply(null, testbed.checkService(((HostRequest.CheckService) request).service()));
   }
 
-  private Verdict replayCandidate(Candidate candidate, Function<Candidate, Verdict> replay) {
+  private Verdict replayCandidate(
+      Candidate candidate, BiFunction<Candidate, ReaderSource, Verdict> replay) {
     long startNanos = System.nanoTime();
     long launchCount = testbed.getProcessPool().countLaunches();
     ClassSharing sharing = testbed.getProcessPool().getClassSharing();
@@ -130,14 +135,17 @@ public final class SandboxHost {
     return verdict;
   }
 
-  private Verdict replayWithRelocation(Candidate recorded, Function<Candidate, Verdict> replay) {
+  private Verdict replayWithRelocation(
+      Candidate recorded, BiFunction<Candidate, ReaderSource, Verdict> replay) {
     Candidate candidate = recorded;
+    ReaderSource readers = workerReaders;
     for (int relocationCount = 0; relocationCount <= MAX_RELOCATION_COUNT; relocationCount++) {
       try {
-        return replay.apply(candidate);
+        return replay.apply(candidate, readers);
       } catch (StoreRelocation relocation) {
         try {
           candidate = relocation.applyTo(candidate);
+          readers = relocation.applyTo(readers);
         } catch (SandboxException e) {
           return e.toVerdict();
         }

@@ -92,6 +92,7 @@ final class ProofBuilder {
                         step.execution() == RunStep.Execution.BORROWED))
             .distinct()
             .toList(),
+        List.of(),
         List.of());
   }
 

@@ -7,6 +7,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.OutsideOrder;
@@ -31,10 +32,19 @@ public final class Prover {
   private final StoreSet stores;
   private final Declarations declarations;
   private final ProvenCauses provenCauses;
+
+  @SuppressWarnings("UnusedVariable")
+  private final ReaderSource readers;
+
   private final HarmOracle oracle;
 
   public Prover(
-      Testbed testbed, StoreSet stores, Declarations declarations, ProvenCauses provenCauses) {
+      Testbed testbed,
+      StoreSet stores,
+      Declarations declarations,
+      ProvenCauses provenCauses,
+      ReaderSource readers) {
+    this.readers = readers;
     this.provenCauses = provenCauses;
     this.testbed = testbed;
     this.stores = stores;

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Replays a candidate, and again with each operation that it lacks and the collectors still hold.
  */
-record CandidateProver(OperationSource operations, Function<Candidate, Verdict> replay) {
+record CandidateProver(
+    OperationSource operations, CollectorReaders readers, Function<Candidate, Verdict> replay) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
   private static final int MAX_QUERY_COUNT = 6;
 
@@ -27,7 +28,8 @@ record CandidateProver(OperationSource operations, Function<Candidate, Verdict> 
     while (true) {
       Verdict verdict = replay.apply(candidate.withEvents(borrowedEvents));
       if (verdict instanceof Verdict.Confirmed confirmed) {
-        return new Verdict.Confirmed(confirmed.proof().withBorrowedEvents(borrowedEvents));
+        return new Verdict.Confirmed(
+            confirmed.proof().withFetchedEvidence(borrowedEvents, readers.listAnswers()));
       }
       OperationQuery query =
           verdict instanceof Verdict.Inconclusive doubt ? doubt.missingOperation() : null;

@@ -1,9 +1,12 @@
 package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.JsonPipe;
@@ -84,23 +87,32 @@ final class HostProcess implements AutoCloseable {
     }
   }
 
-  HostReply sendRequest(HostRequest request) throws IOException {
+  HostReply sendRequest(HostRequest request, ReaderSource readers) throws IOException {
     if (archives == null) {
-      return exchangeMessages(request);
+      return exchangeMessages(request, readers);
     }
     Map<String, ClassArchive> currentArchives = archives.getArchivesByService();
     if (!currentArchives.equals(sentArchives)) {
-      exchangeMessages(new HostRequest.SetArchives(currentArchives));
+      exchangeMessages(new HostRequest.SetArchives(currentArchives), readers);
       sentArchives = currentArchives;
     }
-    HostReply reply = exchangeMessages(request);
+    HostReply reply = exchangeMessages(request, readers);
     reply.classLists().forEach(archives::addClassList);
     return reply;
   }
 
-  private HostReply exchangeMessages(HostRequest request) throws IOException {
+  private HostReply exchangeMessages(HostRequest request, ReaderSource readers) throws IOException {
     pipe.writeMessage(request);
-    HostReply reply = pipe.readMessage(HostReply.class);
+    HostMessage message = pipe.readMessage(HostMessage.class);
+    while (message instanceof HostMessage.ReaderQuery query) {
+      try {
+        pipe.writeMessage(new HostRequest.SupplyReaders(readers.findReaders(query.keys()), null));
+      } catch (SandboxException e) {
+        pipe.writeMessage(new HostRequest.SupplyReaders(List.of(), e.toVerdict()));
+      }
+      message = pipe.readMessage(HostMessage.class);
+    }
+    HostReply reply = (HostReply) message;
     warmServices = reply.warmServices();
     buildPaths = reply.buildPaths();
     storeCount = reply.storeCount();

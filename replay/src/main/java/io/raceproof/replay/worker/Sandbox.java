@@ -6,6 +6,8 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderExamples;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.proof.ProvenCauses;
@@ -45,29 +47,38 @@ public final class Sandbox implements AutoCloseable {
     this.options = options;
   }
 
-  /** Replays {@code candidate}. A failure of the sandbox is an inconclusive verdict. */
+  /**
+   * Replays {@code candidate} without readers. A failure of the sandbox is an inconclusive verdict.
+   */
   public Verdict proveCandidate(Candidate candidate, Configuration configuration) {
-    return proveCandidate(candidate, configuration, ProvenCauses.NONE);
+    return proveCandidate(candidate, configuration, ProvenCauses.NONE, ReaderSource.NONE);
   }
 
   Verdict proveCandidate(
-      Candidate candidate, Configuration configuration, ProvenCauses provenCauses) {
+      Candidate candidate,
+      Configuration configuration,
+      ProvenCauses provenCauses,
+      ReaderSource readers) {
     return requestVerdict(
         new HostRequest.ProveCandidate(candidate, configuration.declarations(), provenCauses),
-        configuration);
+        configuration,
+        readers);
   }
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
   public Verdict rerunBundle(Bundle bundle, Configuration configuration) {
     return requestVerdict(
-        new HostRequest.RerunBundle(bundle, configuration.declarations()), configuration);
+        new HostRequest.RerunBundle(bundle, configuration.declarations()),
+        configuration,
+        ReaderExamples.toSource(bundle.proof().readerExamples()));
   }
 
   /** Starts {@code service} and reports whether it became ready. */
   public ServiceCheck checkService(String service, Configuration configuration) {
     try {
       return Objects.requireNonNull(
-          sendRequest(new HostRequest.CheckService(service), configuration).check());
+          sendRequest(new HostRequest.CheckService(service), configuration, ReaderSource.NONE)
+              .check());
     } catch (SandboxException e) {
       return ServiceCheck.ofFailure(service, e);
     }
@@ -93,15 +104,17 @@ public final class Sandbox implements AutoCloseable {
     }
   }
 
-  private Verdict requestVerdict(HostRequest request, Configuration configuration) {
+  private Verdict requestVerdict(
+      HostRequest request, Configuration configuration, ReaderSource readers) {
     try {
-      return Objects.requireNonNull(sendRequest(request, configuration).verdict());
+      return Objects.requireNonNull(sendRequest(request, configuration, readers).verdict());
     } catch (SandboxException e) {
       return e.toVerdict();
     }
   }
 
-  private HostReply sendRequest(HostRequest request, Configuration configuration) {
+  private HostReply sendRequest(
+      HostRequest request, Configuration configuration, ReaderSource readers) {
     HostProcess current = ensureHost(configuration);
     long timeoutNanos = options.jobTimeout().toNanos();
     long startNanos = System.nanoTime();
@@ -109,7 +122,7 @@ public final class Sandbox implements AutoCloseable {
         CompletableFuture.runAsync(
             current::close, CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS));
     try {
-      return current.sendRequest(request);
+      return current.sendRequest(request, readers);
     } catch (IOException | FormatException e) {
       current.close();
       throw new SandboxException(

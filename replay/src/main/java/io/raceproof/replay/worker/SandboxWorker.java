@@ -1,6 +1,6 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
@@ -49,7 +49,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   private final String workerId;
   private final ReplayQueue queue;
-  private final OperationSource operations;
+  private final CollectorDirectory collectors;
   private final Supplier<Configuration> configuration;
   private final Isolation isolation;
   private final ArchiveCache archives;
@@ -73,14 +73,14 @@ public final class SandboxWorker implements AutoCloseable {
   public SandboxWorker(
       String workerId,
       ReplayQueue queue,
-      OperationSource operations,
+      CollectorDirectory collectors,
       Supplier<Configuration> configuration,
       SandboxOptions options,
       Path dataDirectory)
       throws IOException {
     this.workerId = workerId;
     this.queue = queue;
-    this.operations = operations;
+    this.collectors = collectors;
     this.configuration = configuration;
     isolation = options.isolation();
     archives =
@@ -166,15 +166,18 @@ public final class SandboxWorker implements AutoCloseable {
   private void runJob(ReplayJob job, Candidate candidate, Sandbox slot)
       throws InterruptedException {
     try {
+      CollectorReaders readers = new CollectorReaders(collectors, threads);
       Verdict verdict =
           job.bundle() == null
               ? new CandidateProver(
-                      operations,
+                      collectors,
+                      readers,
                       extended ->
                           slot.proveCandidate(
                               extended,
                               configuration.get(),
-                              Objects.requireNonNull(provenCauses.get())))
+                              Objects.requireNonNull(provenCauses.get()),
+                              readers))
                   .proveCandidate(candidate)
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {

@@ -121,6 +121,25 @@ class LocalTestbedIT {
   }
 
   @Test
+  void findsThePeriodOfEachKindOfJob() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    String prefix = SampleService.class.getName() + "$";
+
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "HourlyJob")).contains(Duration.ofHours(1));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "HourlyTimerTask"))
+        .contains(Duration.ofHours(1));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "HourlyLoop.run"))
+        .contains(Duration.ofSeconds(3630));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "ReschedulingJob"))
+        .contains(Duration.ofHours(2));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "FrequentCronJob"))
+        .contains(Duration.ofSeconds(20));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "DaytimeCronJob"))
+        .contains(Duration.ofHours(15).plusMinutes(1));
+    assertThat(fixture.findJobPeriod(FIRST, prefix + "SingleJob")).isEmpty();
+  }
+
+  @Test
   void jobRunsOnlyWhenInjected() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
 

@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.proof.ProvenCauses;
@@ -107,7 +108,12 @@ class ProcessReuseIT {
     ProcessPool pool = fixture.getTestbed().getProcessPool();
     long previousCount = pool.countLaunches();
     Verdict verdict =
-        new Prover(fixture.getTestbed(), fixture.getStores(), Declarations.NONE, causes)
+        new Prover(
+                fixture.getTestbed(),
+                fixture.getStores(),
+                Declarations.NONE,
+                causes,
+                ReaderSource.NONE)
             .proveCandidate(candidate);
     return new Result(verdict, pool.countLaunches() - previousCount);
   }

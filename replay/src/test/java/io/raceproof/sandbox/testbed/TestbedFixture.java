@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A testbed whose catalog holds {@link SampleService}, and recorded entries for it. */
@@ -81,9 +82,16 @@ final class TestbedFixture {
   }
 
   void injectJob(Origin origin, long traceId, String jobName) {
-    testbed.injectEntry(
-        createEntry(
-            origin, traceId, Label.of(0), createOperation(Protocol.JOB, jobName, Bytes.EMPTY)));
+    testbed.injectEntry(createJobEntry(origin, traceId, jobName));
+  }
+
+  Optional<Duration> findJobPeriod(Origin origin, String jobName) {
+    return testbed.findJobPeriod(createJobEntry(origin, 1, jobName));
+  }
+
+  private static Event createJobEntry(Origin origin, long traceId, String jobName) {
+    return createEntry(
+        origin, traceId, Label.of(0), createOperation(Protocol.JOB, jobName, Bytes.EMPTY));
   }
 
   <G extends Gate> G getOnlyGate(Class<G> type) {

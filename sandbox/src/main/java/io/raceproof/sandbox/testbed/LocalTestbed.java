@@ -17,6 +17,7 @@ import io.raceproof.sandbox.testbed.ServiceProcess.State;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -171,6 +172,19 @@ public final class LocalTestbed implements Testbed {
           throw new IllegalArgumentException(
               "cannot inject an entry of protocol " + recordedEntry.operation().protocol());
     }
+  }
+
+  @Override
+  public Optional<Duration> findJobPeriod(Event recordedJobEntry) {
+    if (waits.findJobPeriod(recordedJobEntry).isEmpty() && !run.hasEntries()) {
+      beginRun(List.of(), Perturbation.NONE);
+      try {
+        injectEntry(recordedJobEntry);
+      } finally {
+        endRun();
+      }
+    }
+    return waits.findJobPeriod(recordedJobEntry);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.protocol.witness.Witness;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -65,14 +66,27 @@ public final class StoreRelocation extends RuntimeException {
             witness.relatedTraceIds(),
             witness.startMicros(),
             witness.endMicros()),
-        candidate.traces().stream()
-            .map(
-                trace ->
-                    new Trace(
-                        trace.traceId(), trace.events().stream().map(this::relocateEvent).toList()))
-            .toList(),
+        relocateTraces(candidate.traces()),
         candidate.missingEvidence(),
         candidate.patternUsages());
+  }
+
+  /** Returns {@code readers} as if production had used the catalog's address. */
+  public ReaderSource applyTo(ReaderSource readers) {
+    StoreRelocation inverse =
+        new StoreRelocation(
+            /* recordedAuthority= */ catalogAuthority, /* catalogAuthority= */ recordedAuthority);
+    return keys ->
+        relocateTraces(readers.findReaders(keys.stream().map(inverse::relocateResource).toList()));
+  }
+
+  private List<Trace> relocateTraces(List<Trace> traces) {
+    return traces.stream()
+        .map(
+            trace ->
+                new Trace(
+                    trace.traceId(), trace.events().stream().map(this::relocateEvent).toList()))
+        .toList();
   }
 
   private Event relocateEvent(Event event) {

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.Perturbation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +67,13 @@ public interface Testbed {
    * of its origin. A delivery starts through {@link Gate.Poll} and {@link Gate.Delivery} instead.
    */
   void injectEntry(Event recordedEntry);
+
+  /**
+   * Returns the longest time between two runs of a job, or nothing if it does not repeat. Call it
+   * between runs, with a process assigned to the entry's origin. A loop that has never run in this
+   * sandbox runs once, which may change the stores.
+   */
+  Optional<Duration> findJobPeriod(Event recordedJobEntry);
 
   /** Returns the waiting gates in order of arrival. */
   List<Gate> listGates();

@@ -1,12 +1,15 @@
 package io.raceproof.sandbox.testbed;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.GateConnection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
@@ -15,6 +18,7 @@ import java.util.function.Predicate;
 final class WaitTable {
   private final Map<Long, Wait> waits = new LinkedHashMap<>();
   private final Map<ServiceProcess, Set<Long>> consumerThreadIds = new WeakHashMap<>();
+  private final JobPeriods jobPeriods = new JobPeriods();
   private long nextGateId;
 
   synchronized long allocateGateId() {
@@ -25,6 +29,7 @@ final class WaitTable {
       ServiceProcess process, GateConnection connection, GateConnection.Request request) {
     Wait wait = new Wait(allocateGateId(), process, connection, request);
     waits.put(wait.gateId(), wait);
+    jobPeriods.observeArrival(wait);
     if (wait.getKind() == Wait.Kind.POLL) {
       consumerThreadIds.computeIfAbsent(process, key -> new HashSet<>()).add(wait.getThreadId());
     }
@@ -34,6 +39,10 @@ final class WaitTable {
   /** Whether the thread of {@code wait} has ever polled a queue. */
   synchronized boolean isConsumerThread(Wait wait) {
     return consumerThreadIds.getOrDefault(wait.process(), Set.of()).contains(wait.getThreadId());
+  }
+
+  synchronized Optional<Duration> findJobPeriod(Event jobEntry) {
+    return jobPeriods.findPeriod(jobEntry.origin().service(), jobEntry.operation().target());
   }
 
   synchronized void removeWaits(Predicate<Wait> filter) {
@@ -61,6 +70,7 @@ final class WaitTable {
 
   synchronized void releaseWait(Wait wait, long traceId) {
     if (waits.remove(wait.gateId()) != null) {
+      jobPeriods.observeRelease(wait);
       try {
         wait.connection().writeReply(wait.request().id(), GateConnection.encodeNumber(traceId));
       } catch (IOException processExited) {

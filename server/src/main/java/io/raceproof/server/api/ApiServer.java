@@ -6,8 +6,8 @@ import io.javalin.Javalin;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
+import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
-import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ConfigurationSource;
@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -51,7 +53,7 @@ public final class ApiServer implements AutoCloseable {
   public record Backend(
       ControlClient control,
       @Nullable Controller controller,
-      OperationSource operations,
+      Supplier<Optional<Collector>> collector,
       ConfigurationSource configuration,
       BooleanSupplier readiness) {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(8);
@@ -59,6 +61,10 @@ public final class ApiServer implements AutoCloseable {
     /** Returns a controller interface whose calls wait for an election in progress. */
     <T> T getLeader(Class<T> type) {
       return control.createProxy(type, LEADER_TIMEOUT);
+    }
+
+    Collector requireCollector() throws IOException {
+      return collector.get().orElseThrow(() -> new IOException("this node runs no collector"));
     }
 
     Controller requireController() {

@@ -4,13 +4,17 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
+import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.document.Resources;
 import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlMethod;
+import io.raceproof.server.rpc.ExampleClient;
 import io.raceproof.server.rpc.NodeClient;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * The routes that concern this node alone: health, metrics, its configuration and its controller.
@@ -56,13 +60,40 @@ final class NodeRoutes {
     routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
     routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);
     routes.post(CollectorClient.PATH, this::sendOperations, Permission.PEER);
+    routes.post(
+        ExampleClient.EXAMPLES_PATH,
+        context ->
+            ApiServer.sendJson(
+                context,
+                getExamples()
+                    .listExamples(
+                        List.of(Json.decodeValue(context.bodyAsBytes(), Resource[].class)))),
+        Permission.PEER);
+    routes.post(
+        ExampleClient.TRACES_PATH,
+        context ->
+            ApiServer.sendJson(
+                context,
+                getExamples().readTraces(Json.decodeValue(context.bodyAsBytes(), Long.class))),
+        Permission.PEER);
+    routes.post(
+        ExampleClient.SITES_PATH,
+        context ->
+            ApiServer.sendJson(
+                context,
+                getExamples().listSites(Json.decodeValue(context.bodyAsBytes(), Long.class))),
+        Permission.PEER);
+  }
+
+  private ExampleSource getExamples() throws IOException {
+    return backend.requireCollector().getExamples();
   }
 
   private void sendOperations(Context context) throws IOException {
     CollectorClient.Request request =
         Json.decodeValue(context.bodyAsBytes(), CollectorClient.Request.class);
     ApiServer.sendJson(
-        context, backend.operations().findOperations(request.query(), request.nearMicros()));
+        context, backend.requireCollector().findOperations(request.query(), request.nearMicros()));
   }
 
   private void sendReadiness(Context context) throws IOException {

@@ -38,7 +38,6 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,7 +96,7 @@ public final class Node implements AutoCloseable {
             new ApiServer.Backend(
                 control,
                 controller,
-                this::findOperations,
+                () -> Optional.ofNullable(collector),
                 configuration,
                 () -> reporter.isReady() && isCollectorReady())));
     if (member.roles().contains(Role.COLLECTOR)) {
@@ -181,14 +180,6 @@ public final class Node implements AutoCloseable {
   private boolean isCollectorReady() {
     Collector running = collector;
     return running == null ? !options.member().roles().contains(Role.COLLECTOR) : running.isReady();
-  }
-
-  private List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
-    Collector running = collector;
-    if (running == null) {
-      throw new IOException("this node runs no collector");
-    }
-    return running.findOperations(query, nearMicros);
   }
 
   private void startSandboxWorker(

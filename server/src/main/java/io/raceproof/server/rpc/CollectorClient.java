@@ -1,6 +1,7 @@
 package io.raceproof.server.rpc;
 
-import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.cluster.CollectorDirectory;
+import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
@@ -9,14 +10,22 @@ import io.raceproof.protocol.witness.OperationQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Asks one collector, which asks the others. After a failure it selects another. Thread-safe. */
-public final class CollectorClient implements OperationSource {
+/**
+ * Reaches the collectors. A lookup goes to one, which asks the others; after a failure, to another.
+ * Thread-safe.
+ */
+public final class CollectorClient implements CollectorDirectory {
   public static final String PATH = "/internal/operations";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration LISTING_LIFETIME = Duration.ofSeconds(5);
 
   /** The body of a request to {@link #PATH}, which is answered with an array of events. */
   public record Request(OperationQuery query, long nearMicros) {}
@@ -24,6 +33,8 @@ public final class CollectorClient implements OperationSource {
   private final NodeClient client;
   private final StatusSource statuses;
   private volatile @Nullable String collectorUrl;
+  private Map<String, ExampleSource> exampleSources = Map.of();
+  private long listedNanos;
 
   public CollectorClient(NodeClient client, StatusSource statuses) {
     this.client = client;
@@ -50,12 +61,28 @@ public final class CollectorClient implements OperationSource {
     }
   }
 
+  @Override
+  public synchronized Map<String, ExampleSource> listExampleSources() throws IOException {
+    if (exampleSources.isEmpty() || System.nanoTime() - listedNanos > LISTING_LIFETIME.toNanos()) {
+      exampleSources =
+          listCollectors(node -> node.ingestion() != null).stream()
+              .collect(
+                  Collectors.toMap(NodeStatus::id, node -> new ExampleClient(client, node.api())));
+      listedNanos = System.nanoTime();
+    }
+    return exampleSources;
+  }
+
   private String selectCollector() throws IOException {
-    List<NodeStatus> collectors =
-        statuses.getStatus().nodes().stream().filter(node -> node.partitionCount() > 0).toList();
+    List<NodeStatus> collectors = listCollectors(node -> node.partitionCount() > 0);
+    return collectors.get(ThreadLocalRandom.current().nextInt(collectors.size())).api();
+  }
+
+  private List<NodeStatus> listCollectors(Predicate<NodeStatus> filter) throws IOException {
+    List<NodeStatus> collectors = statuses.getStatus().nodes().stream().filter(filter).toList();
     if (collectors.isEmpty()) {
       throw new IOException("no collector is up");
     }
-    return collectors.get(ThreadLocalRandom.current().nextInt(collectors.size())).api();
+    return collectors;
   }
 }

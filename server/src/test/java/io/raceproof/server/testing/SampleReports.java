@@ -153,6 +153,7 @@ public final class SampleReports {
         List.of(createOutcome("A then B", key, "7"), createOutcome("B then A", key, "7")),
         List.of(INVENTORY),
         List.of(new StubbedCall("POST gateway:443/v1/charges", true)),
+        List.of(),
         List.of());
   }
 

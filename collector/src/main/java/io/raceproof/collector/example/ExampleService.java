@@ -1,0 +1,260 @@
+package io.raceproof.collector.example;
+
+import io.raceproof.collector.candidate.TraceCompleteness;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.concurrent.PeriodicTask;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Captures examples from the batches that this collector stores, and serves them. {@link
+ * #observeBatch} runs on the collector's thread; the methods of {@link ExampleSource} run on any
+ * other.
+ */
+public final class ExampleService implements ExampleSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExampleService.class);
+  private static final long MAX_STORED_BYTES = 256L << 20;
+  private static final int MAX_PENDING_COUNT = 4096;
+  private static final int MAX_TRACES_PER_FETCH = 16;
+  private static final int MAX_RECENT_TRACE_COUNT = 128;
+  private static final long FETCH_INTERVAL_MICROS = 250_000;
+  private static final long SAME_KEY_TIMEOUT_MILLIS = 500;
+
+  /** A trace that is still running, or whose message has no delivery yet, is fetched again. */
+  private static final List<Duration> FETCH_DELAYS =
+      Stream.of(1, 2, 4, 8, 16, 32).map(Duration::ofSeconds).toList();
+
+  /** Finds events on all collectors. A failure yields none. */
+  public interface EventLookup {
+    void findEvents(List<LookupKey> keys, Consumer<List<Event>> onResult);
+  }
+
+  private record Pending(SiteSampler.Sample sample, int attemptIndex, long dueMicros) {}
+
+  private final Scheduler scheduler;
+  private final Worker worker;
+  private final EventLookup lookup;
+  private final LongFunction<List<AccessRecord>> latestReads;
+  private final ExampleStore store;
+  private final SiteSampler sampler = new SiteSampler();
+  private final Queue<Pending> pending =
+      new PriorityQueue<>(Comparator.comparingLong(Pending::dueMicros));
+
+  /** The examples on requested keys, oldest first, which are not stored. Guarded by itself. */
+  private final Map<Long, List<Trace>> recentTraces = new LinkedHashMap<>();
+
+  private boolean fetching;
+
+  /**
+   * Loads the examples in {@code directory}, which blocks.
+   *
+   * @param latestReads returns, for a key hash, each site's latest read that this collector's
+   *     shards hold
+   */
+  public ExampleService(
+      Path directory,
+      Scheduler scheduler,
+      Worker worker,
+      EventLookup lookup,
+      LongFunction<List<AccessRecord>> latestReads)
+      throws IOException {
+    this.scheduler = scheduler;
+    this.worker = worker;
+    this.lookup = lookup;
+    this.latestReads = latestReads;
+    store = new ExampleStore(directory, MAX_STORED_BYTES, InstantSource.system());
+    store.loadFiles();
+    scheduler.repeatTask(FETCH_INTERVAL_MICROS, this::fetchDueSamples);
+    scheduler.repeatTask(TimeUnit.MINUTES.toMicros(10), () -> updateStore(store::expireExamples));
+  }
+
+  public void observeBatch(Batch batch) {
+    if (pending.size() < MAX_PENDING_COUNT) {
+      try {
+        sampler
+            .selectSamples(batch.sections(), scheduler.getMonotonicMicros())
+            .forEach(sample -> scheduleFetch(sample, 0));
+      } catch (FormatException malformed) {
+        // The shuffle reports the batch.
+      }
+    }
+  }
+
+  @Override
+  public List<Example> listExamples(List<Resource> keys) {
+    CompletableFuture<List<Example>> onSameKeys = new CompletableFuture<>();
+    scheduler.scheduleTask(0, () -> fetchLatestReads(keys, onSameKeys));
+    return Stream.concat(
+            onSameKeys
+                .completeOnTimeout(List.of(), SAME_KEY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .join()
+                .stream(),
+            store.listExamples(keys).stream())
+        .toList();
+  }
+
+  @Override
+  public List<Trace> readTraces(long traceId) throws IOException {
+    synchronized (recentTraces) {
+      List<Trace> traces = recentTraces.get(traceId);
+      if (traces != null) {
+        return traces;
+      }
+    }
+    return store.readTraces(traceId);
+  }
+
+  @Override
+  public SitePage listSites(long cursor) {
+    return store.listSites(cursor);
+  }
+
+  private void fetchLatestReads(List<Resource> keys, CompletableFuture<List<Example>> result) {
+    Map<Long, Long> startMicrosByTrace = new HashMap<>();
+    keys.stream()
+        .flatMap(key -> latestReads.apply(key.hashKey()).stream())
+        .limit(MAX_TRACES_PER_FETCH)
+        .forEach(
+            read ->
+                startMicrosByTrace.put(
+                    read.position().traceId(), read.position().traceStartMicros()));
+    TraceFetch.start(
+        lookup,
+        startMicrosByTrace,
+        extractor -> {
+          List<Example> examples = new ArrayList<>();
+          for (long traceId : startMicrosByTrace.keySet()) {
+            List<Trace> traces = extractor.listCausedTraces(traceId);
+            if (areWhole(traces)) {
+              addRecentTraces(traceId, traces);
+              extractor.listExamples(traces.get(0)).stream()
+                  .filter(example -> example.traceId() == traceId && example.site().usesAny(keys))
+                  .forEach(examples::add);
+            }
+          }
+          result.complete(examples);
+        });
+  }
+
+  private void addRecentTraces(long traceId, List<Trace> traces) {
+    synchronized (recentTraces) {
+      recentTraces.put(traceId, traces);
+      if (recentTraces.size() > MAX_RECENT_TRACE_COUNT) {
+        recentTraces.remove(recentTraces.keySet().iterator().next());
+      }
+    }
+  }
+
+  private void scheduleFetch(SiteSampler.Sample sample, int attemptIndex) {
+    if (attemptIndex < FETCH_DELAYS.size()) {
+      pending.add(
+          new Pending(
+              sample,
+              attemptIndex,
+              scheduler.getMonotonicMicros()
+                  + TimeUnit.MICROSECONDS.convert(FETCH_DELAYS.get(attemptIndex))));
+    }
+  }
+
+  private void fetchDueSamples() {
+    List<Pending> due = new ArrayList<>();
+    Map<Long, Long> startMicrosByTrace = new HashMap<>();
+    while (!fetching
+        && startMicrosByTrace.size() < MAX_TRACES_PER_FETCH
+        && !pending.isEmpty()
+        && pending.element().dueMicros <= scheduler.getMonotonicMicros()) {
+      Pending next = pending.remove();
+      if ((next.attemptIndex > 0 || !next.sample.isRedundant())
+          && startMicrosByTrace.put(next.sample.traceId, next.sample.startMicros) == null) {
+        due.add(next);
+      }
+    }
+    if (!due.isEmpty()) {
+      fetching = true;
+      TraceFetch.start(
+          lookup,
+          startMicrosByTrace,
+          extractor -> {
+            fetching = false;
+            due.forEach(fetched -> captureSample(fetched, extractor));
+          });
+    }
+  }
+
+  private void captureSample(Pending fetched, ExampleExtractor extractor) {
+    List<Trace> traces = extractor.listCausedTraces(fetched.sample.traceId);
+    boolean delivered =
+        traces.stream()
+            .map(
+                trace ->
+                    trace.events().stream()
+                        .filter(ExampleExtractor::isPublish)
+                        .limit(TraceFetch.MAX_MESSAGES_PER_TRACE))
+            .allMatch(
+                publishes ->
+                    publishes.noneMatch(publish -> extractor.listDeliveries(publish).isEmpty()));
+    if (!delivered || !areWhole(traces)) {
+      scheduleFetch(fetched.sample, fetched.attemptIndex + 1);
+    }
+    if (areWhole(traces)) {
+      boolean job = traces.get(0).events().get(0).operation().protocol() == Protocol.JOB;
+      traces.forEach(trace -> sampler.markCaptured(trace, job, scheduler.getMonotonicMicros()));
+      updateStore(() -> storeTraces(traces, extractor));
+    }
+  }
+
+  private void storeTraces(List<Trace> traces, ExampleExtractor extractor) throws IOException {
+    Map<Long, List<Example>> examplesByTrace =
+        traces.stream()
+            .flatMap(trace -> extractor.listExamples(trace).stream())
+            .collect(Collectors.groupingBy(Example::traceId));
+    for (Trace trace : traces) {
+      store.addExamples(
+          examplesByTrace.getOrDefault(trace.traceId(), List.of()),
+          extractor.listCausedTraces(trace.traceId()));
+    }
+  }
+
+  private void updateStore(PeriodicTask.Action update) {
+    worker.submitTask(
+        () -> {
+          update.run();
+          return true;
+        },
+        done -> {},
+        failure -> LOGGER.warn("Cannot update the example traces: {}", failure.toString()));
+  }
+
+  private static boolean areWhole(List<Trace> traces) {
+    return !traces.isEmpty()
+        && traces.stream().allMatch(trace -> TraceCompleteness.findMissingPart(trace) == null);
+  }
+}

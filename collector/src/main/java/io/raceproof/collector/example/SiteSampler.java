@@ -1,0 +1,143 @@
+package io.raceproof.collector.example;
+
+import io.raceproof.protocol.batch.AccessCursor;
+import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.batch.AccessView;
+import io.raceproof.protocol.batch.BatchSections;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Trace;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the traces that show a site for the first time, or better than before. A batch whose
+ * sites are all known costs one hash probe per entry of its site table. Confined to the collector's
+ * thread.
+ */
+final class SiteSampler {
+  /** Ids that are words give a site a pattern per key. */
+  private static final int MAX_PATTERNS_PER_SITE = 16;
+
+  private static final int MAX_STATE_COUNT = 1 << 17;
+  private static final long RESET_MICROS = TimeUnit.HOURS.toMicros(1);
+  private static final long RESAMPLE_MICROS = TimeUnit.MINUTES.toMicros(2);
+
+  /**
+   * A site that never finds a value is scanned in this many batches, and then only at intervals.
+   */
+  private static final int MAX_CONSECUTIVE_SCAN_COUNT = 256;
+
+  private static final long SCAN_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+  /** One site on one key pattern. */
+  private static final class State {
+    long dueMicros;
+    long nextScanMicros;
+    int scanCount;
+    boolean valueSeen;
+    boolean captured;
+  }
+
+  /** A selected trace. */
+  static final class Sample {
+    final long traceId;
+    final long startMicros;
+    private final List<State> states = new ArrayList<>();
+
+    private Sample(long traceId, long startMicros) {
+      this.traceId = traceId;
+      this.startMicros = startMicros;
+    }
+
+    /** Whether other traces have meanwhile shown all the sites for which this one was selected. */
+    boolean isRedundant() {
+      return states.stream().allMatch(state -> state.captured);
+    }
+  }
+
+  private final Long2ObjectHashMap<State> states = new Long2ObjectHashMap<>();
+  private final Long2LongHashMap patternCounts = new Long2LongHashMap(0);
+  private long resetMicros;
+
+  Collection<Sample> selectSamples(BatchSections batch, long nowMicros) {
+    if (nowMicros >= resetMicros) {
+      states.clear();
+      patternCounts.clear();
+      resetMicros = nowMicros + RESET_MICROS;
+    }
+    boolean scanDue = false;
+    for (AccessSite site : batch.sites()) {
+      State state = obtainState(site);
+      if (state != null
+          && (nowMicros >= state.dueMicros
+              || (!state.valueSeen && nowMicros >= state.nextScanMicros))) {
+        scanDue = true;
+        state.nextScanMicros =
+            ++state.scanCount < MAX_CONSECUTIVE_SCAN_COUNT ? 0 : nowMicros + SCAN_INTERVAL_MICROS;
+      }
+    }
+    return scanDue ? scanAccesses(batch, nowMicros) : List.of();
+  }
+
+  /**
+   * Records that {@code trace} is stored. With {@code resample}, a later trace of its sites is
+   * selected as well.
+   */
+  void markCaptured(Trace trace, boolean resample, long nowMicros) {
+    for (Event event : trace.events()) {
+      for (Access access : event.accesses()) {
+        State state = obtainState(AccessSite.of(event, access));
+        if (state != null) {
+          boolean showsValue = ExampleExtractor.showsValue(access.type(), access.before());
+          state.captured |= showsValue || !state.valueSeen;
+          state.valueSeen |= showsValue;
+          state.dueMicros = resample ? nowMicros + RESAMPLE_MICROS : Long.MAX_VALUE;
+        }
+      }
+    }
+  }
+
+  private Collection<Sample> scanAccesses(BatchSections batch, long nowMicros) {
+    Map<Long, Sample> samples = new LinkedHashMap<>();
+    for (AccessCursor cursor = new AccessCursor(batch); cursor.moveToNext(); ) {
+      AccessView access = cursor.getAccess();
+      State state = obtainState(access.getSite());
+      boolean showsValue = ExampleExtractor.showsValue(access.getType(), access.getBefore());
+      if (state != null
+          && !access.isIndeterminate()
+          && (nowMicros >= state.dueMicros || (showsValue && !state.valueSeen))) {
+        state.dueMicros = nowMicros + RESAMPLE_MICROS;
+        state.valueSeen = showsValue;
+        state.captured = false;
+        samples
+            .computeIfAbsent(
+                access.getTraceId(), id -> new Sample(id, access.getTraceStartMicros()))
+            .states
+            .add(state);
+      }
+    }
+    return samples.values();
+  }
+
+  private @Nullable State obtainState(AccessSite site) {
+    long id = Hashing.combineHashes(site.siteId(), site.patternId());
+    State state = states.get(id);
+    if (state == null
+        && states.size() < MAX_STATE_COUNT
+        && patternCounts.get(site.siteId()) < MAX_PATTERNS_PER_SITE) {
+      patternCounts.put(site.siteId(), patternCounts.get(site.siteId()) + 1);
+      state = new State();
+      states.put(id, state);
+    }
+    return state;
+  }
+}

@@ -1,0 +1,358 @@
+package io.raceproof.collector.example;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.batch.BatchWriter;
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Seal;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExampleServiceTest {
+  private static final String STORE = "redis://store:6379/0";
+
+  @TempDir Path directory;
+  private final List<Event> retainedEvents = new ArrayList<>();
+  private final List<AccessRecord> latestReads = new ArrayList<>();
+  private ManualScheduler scheduler;
+  private ExampleService service;
+  private long lastTraceId;
+  private int lookupCount;
+
+  @BeforeEach
+  void startService() throws IOException {
+    scheduler = new ManualScheduler();
+    service =
+        new ExampleService(
+            directory,
+            scheduler,
+            scheduler,
+            (keys, onResult) -> {
+              lookupCount++;
+              Set<Long> ids = keys.stream().map(LookupKey::id).collect(Collectors.toSet());
+              onResult.accept(
+                  retainedEvents.stream()
+                      .filter(
+                          event ->
+                              ids.contains(event.position().traceId())
+                                  || event.messages().stream()
+                                      .anyMatch(link -> ids.contains(link.messageId())))
+                      .toList());
+            },
+            keyHash -> latestReads);
+  }
+
+  @Test
+  void keepsEachReadingSiteBeyondRetentionAndRestart() throws IOException {
+    Trace page = startRequest("/balance?id=1").read("balance:1").store();
+    Trace pop = startRequest("/payout?id=2").access(AccessType.UPDATE, "balance:2").store();
+    startRequest("/reset?id=3").access(AccessType.WRITE, "balance:3").store();
+    startRequest("/stock?id=4").read("stock:4").store();
+
+    retainedEvents.clear();
+    startService();
+
+    assertThat(findTraces("balance:9")).containsExactlyInAnyOrder(page, pop);
+    assertThat(service.listExamples(List.of(new Resource("redis://other:6379/0", "balance:9", ""))))
+        .isEmpty();
+  }
+
+  @Test
+  void knownSiteCausesNoLookup() {
+    for (int id = 0; id < 20; id++) {
+      startRequest("/balance").read("balance:" + id).store();
+    }
+
+    assertThat(lookupCount).isEqualTo(1);
+  }
+
+  @Test
+  void readOfAValueReplacesAMissAndIsListedAgain() throws IOException {
+    Trace miss = startRequest("/balance").miss("balance:1").store();
+    assertThat(findTraces("balance:9")).containsExactly(miss);
+    long cursor = service.listSites(0).cursor();
+    assertThat(service.listSites(cursor).sites()).isEmpty();
+
+    Trace hit = startRequest("/balance").read("balance:2").store();
+    startRequest("/balance").miss("balance:3").store();
+
+    assertThat(findTraces("balance:9")).containsExactly(hit);
+    assertThat(service.listSites(cursor).sites()).hasSize(1);
+    assertThat(directory.toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void jobRunThatDidWorkOutranksLaterIdleRuns() throws IOException {
+    startJob().read("due:1").store();
+    Trace work = startJob().read("due:1").access(AccessType.WRITE, "index:1").store();
+    scheduler.advanceTime(Duration.ofMinutes(5));
+    startJob().read("due:1").store();
+
+    assertThat(findTraces("due:9")).containsExactly(work);
+    assertThat(findTraces("index:9")).containsExactly(work);
+  }
+
+  @Test
+  void consumerReadsItsQueueEvenIfTheDeliveryIsLate() throws IOException {
+    Trace publisher = startRequest("/order").read("cart:1").publish("payments", 77).store();
+    Trace delivery =
+        new Recorder(
+                Protocol.REDIS, "CONSUME payments", Bytes.EMPTY, List.of(new MessageLink(77, 0)))
+            .access(AccessType.WRITE, "paid:1")
+            .store();
+    scheduler.advanceTime(Duration.ofSeconds(20));
+    startService();
+
+    assertThat(findTraces("payments")).containsExactly(delivery);
+    assertThat(findTraces("cart:9")).containsExactly(publisher, delivery);
+  }
+
+  @Test
+  void wordIsAnIdIfTheRequestSuppliesItOrItVaries() throws IOException {
+    Trace supplied = startRequest("/cart?user=ann").read("user:ann:cart").store();
+    startRequest("/points").read("points_ann").store();
+    assertThat(findTraces("points_eve")).isEmpty();
+    Trace varied = startRequest("/points").read("points_bob").store();
+
+    assertThat(findTraces("user:eve:cart")).containsExactly(supplied);
+    assertThat(findTraces("user:eve:wallet")).isEmpty();
+    assertThat(findTraces("points_eve")).containsExactly(varied);
+  }
+
+  @Test
+  void queryReadsEveryRowOfItsTable() throws IOException {
+    Trace report =
+        startRequest("/report")
+            .addCommand(
+                Protocol.SQL,
+                AccessType.READ,
+                "orders:customer=5",
+                ValueSummary.ofNumber(1),
+                List.of())
+            .store();
+
+    assertThat(findTraces("orders:id=9")).containsExactly(report);
+    assertThat(findTraces("orders_archive:id=9")).isEmpty();
+  }
+
+  @Test
+  void offersARecentReadOfTheSameKey() throws IOException {
+    Trace first = startRequest("/balance").read("balance:1").store();
+    Trace sameKey = startRequest("/balance").read("balance:2").store();
+    Event read = sameKey.events().get(1);
+    latestReads.add(AccessRecord.of(read, read.accesses().get(0)));
+
+    assertThat(findTraces("balance:2")).containsExactly(sameKey, first);
+  }
+
+  @Test
+  void filesAreBoundedBySizeAndAge() throws IOException {
+    List.of("a", "b", "c").forEach(name -> startRequest("/" + name).read(name + ":1").store());
+    long totalBytes = Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+    Files.writeString(directory.resolve("torn.example"), "torn");
+    var store =
+        new ExampleStore(
+            directory,
+            totalBytes - 1,
+            InstantSource.offset(InstantSource.system(), ExampleStore.MAX_AGE.plusDays(1)));
+
+    store.loadFiles();
+    assertThat(directory.toFile().list()).hasSize(2);
+    store.expireExamples();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private List<Trace> findTraces(String key) throws IOException {
+    List<Trace> traces = new ArrayList<>();
+    for (var example : service.listExamples(List.of(new Resource(STORE, key, "")))) {
+      traces.addAll(service.readTraces(example.traceId()));
+    }
+    return traces;
+  }
+
+  private Recorder startRequest(String uri) {
+    RecordedRequest request = new RecordedRequest("GET", uri, List.of(), HttpBody.of(Bytes.EMPTY));
+    return new Recorder(Protocol.HTTP, request.getPath(), request.encode(), List.of());
+  }
+
+  private Recorder startJob() {
+    return new Recorder(Protocol.JOB, "JOB repair", Bytes.EMPTY, List.of());
+  }
+
+  /** Builds one trace. */
+  private final class Recorder {
+    private final long traceId = ++lastTraceId;
+    private final long micros = System.currentTimeMillis() * 1000 + traceId;
+    private final List<Event> events = new ArrayList<>();
+    private final String endpoint;
+
+    Recorder(Protocol protocol, String endpoint, Bytes request, List<MessageLink> links) {
+      this.endpoint = endpoint;
+      addEvent(EventKind.ENTRY, protocol, request, List.of(), links);
+    }
+
+    Recorder read(String key) {
+      return access(AccessType.READ, key);
+    }
+
+    Recorder miss(String key) {
+      return addCommand(Protocol.REDIS, AccessType.READ, key, ValueSummary.ABSENT, List.of());
+    }
+
+    Recorder access(AccessType type, String key) {
+      return addCommand(Protocol.REDIS, type, key, ValueSummary.ofNumber(1), List.of());
+    }
+
+    Recorder publish(String key, long messageId) {
+      return addCommand(
+          Protocol.REDIS,
+          AccessType.APPEND,
+          key,
+          ValueSummary.UNKNOWN,
+          List.of(new MessageLink(messageId, 0)));
+    }
+
+    Recorder addCommand(
+        Protocol protocol,
+        AccessType type,
+        String key,
+        ValueSummary value,
+        List<MessageLink> links) {
+      addEvent(
+          EventKind.COMMAND,
+          protocol,
+          Bytes.EMPTY,
+          List.of(new Access(new Resource(STORE, key, ""), type, value, value)),
+          links);
+      return this;
+    }
+
+    /** Passes the trace to the service in one batch, and lets a few seconds elapse. */
+    Trace store() {
+      BatchWriter writer = new BatchWriter();
+      events.forEach(writer::addEvent);
+      retainedEvents.addAll(events);
+      service.observeBatch(
+          Batch.decode(
+              writer.finishBatch(
+                  new BatchHeader(
+                      new BatchId(1, traceId),
+                      writer.getEventCount(),
+                      0,
+                      micros,
+                      new Seal(micros, List.of(), false),
+                      List.of(),
+                      new EmitterLedger(0, 0, 0, 0, 0, 0),
+                      List.of()))));
+      scheduler.advanceTime(Duration.ofSeconds(5));
+      return new Trace(traceId, events);
+    }
+
+    private void addEvent(
+        EventKind kind,
+        Protocol protocol,
+        Bytes request,
+        List<Access> accesses,
+        List<MessageLink> links) {
+      events.add(
+          new Event(
+              kind,
+              new Origin(1, "shop", "shop-1", "build"),
+              Site.of(
+                  "shop",
+                  endpoint,
+                  List.of(new CodeFrame("Shop", "step" + events.size(), "Shop.java", 1))),
+              new Position(traceId, Label.of(events.size()), micros, micros, micros),
+              new TaskState(endpoint.hashCode(), false, 0, 0),
+              new Operation(protocol, "", request, Bytes.EMPTY, Completion.REPLIED),
+              accesses,
+              links));
+    }
+  }
+
+  /** Runs workers' tasks and undelayed tasks at once. */
+  private static final class ManualScheduler implements Scheduler, Worker {
+    private final Queue<Map.Entry<Long, Runnable>> tasks =
+        new PriorityQueue<>(Map.Entry.comparingByKey());
+    private long nowMicros;
+
+    void advanceTime(Duration duration) {
+      long endMicros = nowMicros + TimeUnit.MICROSECONDS.convert(duration);
+      while (tasks.element().getKey() <= endMicros) {
+        nowMicros = tasks.element().getKey();
+        tasks.remove().getValue().run();
+      }
+    }
+
+    @Override
+    public long getWallMicros() {
+      return nowMicros;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+      return nowMicros;
+    }
+
+    @Override
+    public void scheduleTask(long delayMicros, Runnable task) {
+      if (delayMicros == 0) {
+        task.run();
+      } else {
+        tasks.add(Map.entry(nowMicros + delayMicros, task));
+      }
+    }
+
+    @Override
+    public <T> void submitTask(
+        Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+      onSuccess.accept(assertDoesNotThrow(task::call));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.raceproof.protocol.cluster;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.witness.OperationQuery;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** All collectors that are up, as a sandbox worker uses them. Calls block. */
+public interface CollectorDirectory extends OperationSource {
+  CollectorDirectory NONE =
+      new CollectorDirectory() {
+        @Override
+        public Map<String, ExampleSource> listExampleSources() {
+          return Map.of();
+        }
+
+        @Override
+        public List<Event> findOperations(OperationQuery query, long nearMicros) {
+          return List.of();
+        }
+      };
+
+  /** Returns each collector's examples by its node id. */
+  Map<String, ExampleSource> listExampleSources() throws IOException;
+}

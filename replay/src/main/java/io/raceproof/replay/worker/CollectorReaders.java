@@ -1,0 +1,169 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.cluster.CollectorDirectory;
+import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.witness.ConsultedReaders;
+import io.raceproof.protocol.witness.ReaderExamples;
+import io.raceproof.protocol.witness.ReaderSite;
+import io.raceproof.protocol.witness.ReaderSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The readers of one job, from all collectors. It records its answers for the proof, and repeats
+ * them for equal keys. Not thread-safe.
+ */
+final class CollectorReaders implements ReaderSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CollectorReaders.class);
+  static final int MAX_EXAMPLE_COUNT = 64;
+
+  /** How long the other collectors may take once half have answered. Each site has two holders. */
+  private static final Duration GRACE_PERIOD = Duration.ofMillis(750);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private record Offer(ExampleSource holder, ExampleSource.Example example) {}
+
+  private final CollectorDirectory collectors;
+  private final Executor threads;
+  private final Map<Set<Resource>, ReaderExamples> answers = new LinkedHashMap<>();
+  private final Set<Resource> consultedKeys = new LinkedHashSet<>();
+  private final Map<Long, Integer> ranksBySite = new TreeMap<>();
+
+  CollectorReaders(CollectorDirectory collectors, Executor threads) {
+    this.collectors = collectors;
+    this.threads = threads;
+  }
+
+  @Override
+  public List<Trace> findReaders(List<Resource> keys) {
+    List<Resource> wholeKeys = keys.stream().map(Resource::withoutField).distinct().toList();
+    consultedKeys.addAll(wholeKeys);
+    return answers
+        .computeIfAbsent(
+            Set.copyOf(keys), unused -> new ReaderExamples(keys, fetchTraces(wholeKeys)))
+        .traces();
+  }
+
+  List<ReaderExamples> listAnswers() {
+    return List.copyOf(answers.values());
+  }
+
+  ConsultedReaders getConsultedReaders() {
+    return new ConsultedReaders(List.copyOf(consultedKeys), new TreeMap<>(ranksBySite));
+  }
+
+  private List<Trace> fetchTraces(List<Resource> keys) {
+    try {
+      List<Offer> offers = listOffers(keys);
+      offers.sort(Comparator.comparing(Offer::example, compareUsefulness(keys).reversed()));
+      return readBestExamples(offers);
+    } catch (IOException e) {
+      throw new SandboxException(
+          "the collectors did not supply the readers of the affected keys: " + e.getMessage(),
+          "check the collectors with `raceproof status`, then run `raceproof retry`");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SandboxException("the sandbox worker is stopping", "repeat the replay");
+    }
+  }
+
+  private static Comparator<ExampleSource.Example> compareUsefulness(List<Resource> keys) {
+    Set<Long> keyHashes = keys.stream().map(Resource::hashKey).collect(Collectors.toSet());
+    return Comparator.comparingInt((ExampleSource.Example example) -> example.site().rank())
+        .thenComparing(example -> keyHashes.contains(example.keyHash()))
+        .thenComparingLong(ExampleSource.Example::startMicros);
+  }
+
+  private List<Offer> listOffers(List<Resource> keys) throws IOException, InterruptedException {
+    Collection<ExampleSource> sources = collectors.listExampleSources().values();
+    CompletionService<List<Offer>> replies = new ExecutorCompletionService<>(threads);
+    for (ExampleSource source : sources) {
+      var unused =
+          replies.submit(
+              () ->
+                  source.listExamples(keys).stream()
+                      .map(example -> new Offer(source, example))
+                      .toList());
+    }
+    List<Offer> offers = new ArrayList<>();
+    int answerCount = 0;
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    for (int count = 0; count < sources.size(); count++) {
+      Future<List<Offer>> reply =
+          replies.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (reply == null) {
+        break;
+      }
+      try {
+        offers.addAll(reply.get());
+        if (++answerCount == (sources.size() + 1) / 2) {
+          deadlineNanos = System.nanoTime() + GRACE_PERIOD.toNanos();
+        }
+      } catch (ExecutionException e) {
+        LOGGER.debug("a collector did not list its examples", e);
+      }
+    }
+    if (2 * answerCount < sources.size()) {
+      throw new IOException("only " + answerCount + " of " + sources.size() + " answered");
+    }
+    return offers;
+  }
+
+  /** Reads the first offer of each site that its holder still has. */
+  private List<Trace> readBestExamples(List<Offer> offers) throws IOException {
+    Map<Long, Trace> traces = new LinkedHashMap<>();
+    Set<Long> servedSiteIds = new HashSet<>();
+    Set<ExampleSource> failedHolders = new HashSet<>();
+    int exampleCount = 0;
+    for (Offer offer : offers) {
+      ReaderSite site = offer.example.site();
+      if (servedSiteIds.contains(site.id()) || failedHolders.contains(offer.holder)) {
+        continue;
+      }
+      if (exampleCount < MAX_EXAMPLE_COUNT && !traces.containsKey(offer.example.traceId())) {
+        try {
+          List<Trace> example = offer.holder.readTraces(offer.example.traceId());
+          if (example.isEmpty()) {
+            continue;
+          }
+          example.forEach(trace -> traces.putIfAbsent(trace.traceId(), trace));
+          exampleCount++;
+        } catch (IOException | FormatException e) {
+          LOGGER.debug("a collector did not send an example", e);
+          failedHolders.add(offer.holder);
+          continue;
+        }
+      }
+      servedSiteIds.add(site.id());
+      ranksBySite.merge(site.id(), site.rank(), Math::max);
+    }
+    if (!offers.stream().allMatch(offer -> servedSiteIds.contains(offer.example.site().id()))) {
+      throw new IOException("no holder of a listed example sent it");
+    }
+    return List.copyOf(traces.values());
+  }
+}

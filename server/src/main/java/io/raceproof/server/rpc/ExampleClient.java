@@ -1,0 +1,43 @@
+package io.raceproof.server.rpc;
+
+import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NoSuchElementException;
+
+/** The examples of the collector at {@code url}. Thread-safe. */
+public record ExampleClient(NodeClient client, String url) implements ExampleSource {
+  public static final String EXAMPLES_PATH = "/internal/examples";
+  public static final String TRACES_PATH = EXAMPLES_PATH + "/traces";
+  public static final String SITES_PATH = EXAMPLES_PATH + "/sites";
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  @Override
+  public List<Example> listExamples(List<Resource> keys) throws IOException {
+    return List.of(sendRequest(EXAMPLES_PATH, keys, Example[].class));
+  }
+
+  @Override
+  public List<Trace> readTraces(long traceId) throws IOException {
+    return List.of(sendRequest(TRACES_PATH, traceId, Trace[].class));
+  }
+
+  @Override
+  public SitePage listSites(long cursor) throws IOException {
+    return sendRequest(SITES_PATH, cursor, SitePage.class);
+  }
+
+  private <T> T sendRequest(String path, Object body, Class<T> replyType) throws IOException {
+    try {
+      return Json.decodeValue(
+          client.sendRequest(url, NodeClient.Request.post(path, Json.encodeValue(body), TIMEOUT)),
+          replyType);
+    } catch (IllegalArgumentException | NoSuchElementException e) {
+      throw new IOException(url + " rejected " + path + ": " + e.getMessage(), e);
+    }
+  }
+}
