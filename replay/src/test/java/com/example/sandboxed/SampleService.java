@@ -66,9 +66,9 @@ public final class SampleService {
     timer.schedule(new HourlyTimerTask(), HOURS.toMillis(1), HOURS.toMillis(1));
     scheduler.schedule(new ReschedulingJob(), 1, HOURS);
     scheduler.schedule(new SingleJob(), 1, HOURS);
-    var springScheduler = new ConcurrentTaskScheduler(scheduler);
-    springScheduler.schedule(new FrequentCronJob(), new CronTrigger("*/20 * * * * *"));
-    springScheduler.schedule(new DaytimeCronJob(), new CronTrigger("0 * 9-17 * * *"));
+    if (System.getenv("CRON_JOBS") != null) {
+      new CronJobs().scheduleJobs();
+    }
     new Thread(new HourlyLoop()).start();
     new Thread(this::pollQueue).start();
     HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
@@ -234,6 +234,15 @@ public final class SampleService {
   }
 
   private final class HourlyJob extends SingleJob {}
+
+  /** Loaded only where Spring is on the class path. */
+  private final class CronJobs {
+    void scheduleJobs() {
+      var springScheduler = new ConcurrentTaskScheduler(scheduler);
+      springScheduler.schedule(new FrequentCronJob(), new CronTrigger("*/20 * * * * *"));
+      springScheduler.schedule(new DaytimeCronJob(), new CronTrigger("0 * 9-17 * * *"));
+    }
+  }
 
   private final class FrequentCronJob extends SingleJob {}
 

@@ -169,7 +169,8 @@ final class TestbedFixture {
     Duration timeout = Duration.ofMinutes(2);
     return Map.of(
         "sample",
-        new ServiceEntry(command, Map.of(), directory, port, null, timeout, Map.of()),
+        new ServiceEntry(
+            command, Map.of("CRON_JOBS", "1"), directory, port, null, timeout, Map.of()),
         "stock",
         new ServiceEntry(
             List.of(java, "-cp", command.get(2), StockService.class.getName()),

@@ -178,10 +178,17 @@ public final class LocalTestbed implements Testbed {
   public Optional<Duration> findJobPeriod(Event recordedJobEntry) {
     if (waits.findJobPeriod(recordedJobEntry).isEmpty() && !run.hasEntries()) {
       beginRun(List.of(), Perturbation.NONE);
+      ServiceProcess process = pool.getProcess(recordedJobEntry.origin());
       try {
         injectEntry(recordedJobEntry);
+        stepper.drainRun(call -> call.answer(RoutedCall.createEmptyResponse(200)));
       } finally {
         endRun();
+      }
+      if (waits.findJobPeriod(recordedJobEntry).isEmpty()) {
+        // The empty replies may have ended the loop's thread.
+        process.kill();
+        startMissingProcesses();
       }
     }
     return waits.findJobPeriod(recordedJobEntry);

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -37,6 +38,7 @@ final class Stepper {
   private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
   private static final Duration MAX_PAUSE_IN_JOB = Duration.ofMinutes(1);
   private static final int MAX_DRAIN_ROUNDS = 200;
+  private static final Consumer<RoutedCall> FAIL_CALL = call -> call.fail(Completion.FAILED);
 
   private final QuiescenceDetector detector = new QuiescenceDetector();
   private final ProcessPool pool;
@@ -158,8 +160,14 @@ final class Stepper {
         wait ->
             readyProcesses.contains(wait.process())
                 && (wait.getKind() == Wait.Kind.COMMAND
-                    || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)));
+                    || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)),
+        FAIL_CALL);
     parkingProcesses = List.of();
+  }
+
+  /** Releases every wait of the run, and passes its calls to {@code endCall}. */
+  void drainRun(Consumer<RoutedCall> endCall) {
+    drainWaits(wait -> currentRun.get().containsTrace(wait.getTraceId()), endCall);
   }
 
   /** Drives the run's remaining tasks to their end, and returns the processes where that failed. */
@@ -170,7 +178,7 @@ final class Stepper {
     Predicate<Wait> isInRun =
         wait -> wait.getKind() == Wait.Kind.DELIVERY || run.containsTrace(wait.getTraceId());
     try {
-      drainWaits(isInRun);
+      drainWaits(isInRun, FAIL_CALL);
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Set.copyOf(pool.listAssignedProcesses());
@@ -180,8 +188,8 @@ final class Stepper {
     return unfinished;
   }
 
-  /** Releases what matches until nothing does. Calls fail, and timeouts expire last. */
-  private void drainWaits(Predicate<Wait> filter) {
+  /** Releases what matches until nothing does. Timeouts expire last. */
+  private void drainWaits(Predicate<Wait> filter, Consumer<RoutedCall> endCall) {
     for (int round = 0; round < MAX_DRAIN_ROUNDS; round++) {
       List<RoutedCall> calls =
           currentRun.get().listCalls().stream().filter(call -> call.toGate().isPresent()).toList();
@@ -192,7 +200,7 @@ final class Stepper {
       }
       runStep(
           () -> {
-            calls.forEach(call -> call.fail(Completion.FAILED));
+            calls.forEach(endCall);
             released.forEach(this::endWait);
           });
     }
