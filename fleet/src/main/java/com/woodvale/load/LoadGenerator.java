@@ -28,16 +28,19 @@ public final class LoadGenerator {
     Redis redis = new Redis(share.topology().redisShards(), ClientLibrary.JEDIS, false);
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
-      List<CompletableFuture<FlowAudit>> audits = new ArrayList<>();
+      List<FlowDriver> drivers = new ArrayList<>();
       for (int flowIndex = 0; flowIndex < flows.size(); flowIndex++) {
         Flow flow = flows.get(flowIndex);
         if (flow.variant().scenario().pacing() == Scenario.Pacing.CHECKOUT_RATE
             || flowIndex % share.topology().hosts().size() == share.hostIndex()) {
-          audits.add(
-              CompletableFuture.supplyAsync(
-                  new FlowDriver(flow, share, redis, executor)::runTrials, executor));
+          drivers.add(new FlowDriver(flow, share, redis, executor));
         }
       }
+      // Creating a driver can take seconds, and all flows must share one start time.
+      List<CompletableFuture<FlowAudit>> audits =
+          drivers.stream()
+              .map(driver -> CompletableFuture.supplyAsync(driver::runTrials, executor))
+              .toList();
       return new HostAudit(
           HostAudit.FORMAT_VERSION,
           share.fixedBuild(),

@@ -15,11 +15,13 @@ import com.woodvale.shop.SqlOrders;
 import com.woodvale.shop.SqlOutbox;
 import com.woodvale.shop.SqlPayments;
 import com.woodvale.shop.SqlTickets;
+import com.woodvale.util.Document;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Outbox, payment, refund and ticket rows, each of which must take effect once. */
 final class SqlRecordScenarios {
+  private static final String ID_COLUMNS = "event_id BIGINT NOT NULL, customer_id BIGINT NOT NULL";
 
   private SqlRecordScenarios() {}
 
@@ -73,8 +75,10 @@ final class SqlRecordScenarios {
   }
 
   private static List<Variant> definePayments() {
-    var payment = defineRecord("payment-row", "payments");
-    var refund = defineRecord("refund-row", "refunds");
+    var payment = defineRecord("payment-row", "payments", true);
+    var refund = defineRecord("refund-row", "refunds", true);
+    var receipt = defineRecord("receipt-row", "payments", false);
+    var fullRefund = defineRecord("full-refund-row", "refunds", false);
     var pay = serve(FRONT, "record", SqlPayments::payWithDirtyCheck);
     var refundAfterCheck = serve(FRONT, "record", SqlPayments::refundAfterCheck);
     var idempotency =
@@ -97,6 +101,23 @@ final class SqlRecordScenarios {
             "transition",
             serve(FRONT, "record", SqlPayments.insertAfterTransition("refunds")),
             serveStatement("refunds")),
+        receipt.defineBug("skipped-update", "transition", pay, serveStatement("payments")),
+        receipt.defineTwin(
+            "transition",
+            serve(FRONT, "record", SqlPayments.insertAfterTransition("payments")),
+            serveStatement("payments")),
+        fullRefund.defineBug(
+            "check-first",
+            "transition",
+            serve(FRONT, "record", SqlPayments.useOrderAmount(SqlPayments::refundAfterCheck)),
+            serveStatement("refunds")),
+        fullRefund.defineTwin(
+            "transition",
+            serve(
+                FRONT,
+                "record",
+                SqlPayments.useOrderAmount(SqlPayments.insertAfterTransition("refunds"))),
+            serveStatement("refunds")),
         idempotency.defineBug(
             "insert-last", "insert-first", serve(FRONT, "pay", SqlPayments::chargeThenRecordKey)),
         idempotency.defineTwin(
@@ -104,32 +125,24 @@ final class SqlRecordScenarios {
   }
 
   private static List<Variant> defineTickets() {
-    String idColumns = "event_id BIGINT NOT NULL, customer_id BIGINT NOT NULL";
-    var ticket =
-        new Scenario(
-                85,
-                "last-ticket",
-                SqlRecordScenarios::buyLastTicket,
-                serve(BACK, "create", SqlTickets::createEvent),
-                new Component.Table(
-                    "events",
-                    "event_id BIGINT NOT NULL UNIQUE, quantity INT NOT NULL, sold INT NOT NULL"),
-                new Component.Table("tickets", idColumns))
-            .withReader(
-                "page",
-                Pages.showRows(
-                    "SELECT customer_id FROM shop_tickets WHERE event_id = ? ORDER BY customer_id"));
+
+    var ticket = defineEvent("last-ticket", 2);
+    var onlyTicket = defineEvent("only-ticket", 1);
     var seat =
         new Scenario(85, "seat-number", AllocationScenarios::allocateThreeTimes)
             .withReader(
                 "page",
                 Pages.showRows(
                     "SELECT customer_id, seat FROM shop_seats WHERE event_id = ? ORDER BY customer_id"));
-    var seats = new Component.Table("seats", idColumns + ", seat INT NOT NULL");
+    var seats = new Component.Table("seats", ID_COLUMNS + ", seat INT NOT NULL");
     return List.of(
         ticket.defineBug(
             "rewrite", "guarded-increment", serve(FRONT, "buy", SqlTickets::sellByRewrite)),
         ticket.defineTwin(
+            "guarded-increment", serve(FRONT, "buy", SqlTickets::sellByGuardedIncrement)),
+        onlyTicket.defineBug(
+            "rewrite", "guarded-increment", serve(FRONT, "buy", SqlTickets::sellByRewrite)),
+        onlyTicket.defineTwin(
             "guarded-increment", serve(FRONT, "buy", SqlTickets::sellByGuardedIncrement)),
         seat.defineBug(
                 "max-plus-one",
@@ -145,11 +158,27 @@ final class SqlRecordScenarios {
             serve(FRONT, "allocate", SqlTickets::assignNextNumberWithRetries)));
   }
 
-  private static Scenario defineRecord(String name, String table) {
+  private static Scenario defineEvent(String name, int capacity) {
+    return new Scenario(
+            85,
+            name,
+            trial -> buyLastTicket(trial, capacity),
+            serve(BACK, "create", SqlTickets::createEvent),
+            new Component.Table(
+                "events",
+                "event_id BIGINT NOT NULL UNIQUE, quantity INT NOT NULL, sold INT NOT NULL"),
+            new Component.Table("tickets", ID_COLUMNS))
+        .withReader(
+            "page",
+            Pages.showRows(
+                "SELECT customer_id FROM shop_tickets WHERE event_id = ? ORDER BY customer_id"));
+  }
+
+  private static Scenario defineRecord(String name, String table, boolean sendsAmount) {
     return new Scenario(
         84,
         name,
-        trial -> recordTwice(trial, table),
+        trial -> recordTwice(trial, table, sendsAmount),
         serve(BACK, "insert", SqlOrders::insertOrder),
         new Component.Table(table, "order_id BIGINT NOT NULL, amount BIGINT NOT NULL"));
   }
@@ -159,14 +188,15 @@ final class SqlRecordScenarios {
         BACK, "page", Pages.showRows("SELECT amount FROM shop_" + table + " WHERE order_id = ?"));
   }
 
-  private static void recordTwice(Trial trial, String table) {
+  private static void recordTwice(Trial trial, String table, boolean sendsAmount) {
     long amount = trial.drawAmount(500, 20_000);
     trial.call(BACK, "insert", trial.buildRequest().with("amount", amount));
     trial.raceRequests(
         FRONT,
         "record",
-        trial.buildSlowRequest().with("amount", amount),
-        trial.buildRequest().with("amount", amount));
+        Stream.of(trial.buildSlowRequest(), trial.buildRequest())
+            .map(request -> sendsAmount ? request.with("amount", amount) : request)
+            .toArray(Document[]::new));
     trial.expectEqual(
         "row count of " + table,
         trial
@@ -176,9 +206,11 @@ final class SqlRecordScenarios {
         1);
   }
 
-  private static void buyLastTicket(Trial trial) {
-    trial.call(BACK, "create", trial.buildRequest().with("quantity", 2));
-    trial.call(FRONT, "buy", trial.buildRequest().with("customer", trial.id() + 3));
+  private static void buyLastTicket(Trial trial, int capacity) {
+    trial.call(BACK, "create", trial.buildRequest().with("quantity", capacity));
+    for (int index = 1; index < capacity; index++) {
+      trial.call(FRONT, "buy", trial.buildRequest().with("customer", trial.id() + 2 + index));
+    }
     trial.raceCustomers(2, "buy", 1);
     trial.expectEqual(
         "ticket count",
@@ -186,6 +218,6 @@ final class SqlRecordScenarios {
             .shop()
             .repository()
             .queryLong("SELECT count(*) FROM shop_tickets WHERE event_id = ?", trial.id()),
-        2);
+        capacity);
   }
 }

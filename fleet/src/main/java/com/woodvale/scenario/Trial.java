@@ -229,7 +229,13 @@ public final class Trial {
   /** Records a harm unless {@code condition} holds. */
   void expectTrue(boolean condition, String harmDescription) {
     if (!condition) {
-      context.harmListener().accept(new Harm(lastActionMillis, id, harmDescription));
+      context
+          .harmListener()
+          .accept(
+              new Harm(
+                  lastActionMillis,
+                  id,
+                  (isContended ? "" : "without contention, ") + harmDescription));
     }
   }
 

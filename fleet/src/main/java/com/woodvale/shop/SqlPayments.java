@@ -44,6 +44,15 @@ public final class SqlPayments {
             });
   }
 
+  /** Passes the order's stored amount to {@code handler}, for a request that has none. */
+  public static Handler useOrderAmount(Handler handler) {
+    return (shop, request) ->
+        handler.handle(
+            shop,
+            request.with(
+                "amount", shop.repository().listOrderAmounts(request.getId(), false).get(0)));
+  }
+
   public static Handler insertAfterTransition(String table) {
     return (shop, request) ->
         shop.repository()
