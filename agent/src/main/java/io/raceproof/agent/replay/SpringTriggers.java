@@ -34,14 +34,15 @@ final class SpringTriggers {
   }
 
   /**
-   * Samples three runs from each hour of a week, so that a pause at night or on weekends counts.
+   * Samples three runs from the end of each hour of a week, so that a pause at night or on weekends
+   * counts.
    */
   private static Duration measureLongestInterval(Object cronExpression)
       throws ReflectiveOperationException {
     Method next = cronExpression.getClass().getMethod("next", Temporal.class);
     Duration longest = Duration.ZERO;
     for (int hourIndex = 0; hourIndex < HOURS_PER_WEEK; hourIndex++) {
-      Temporal time = LocalDate.EPOCH.atStartOfDay().plusHours(hourIndex);
+      Temporal time = LocalDate.EPOCH.atStartOfDay().plusHours(hourIndex).minusMinutes(2);
       for (int runIndex = 0; runIndex < 3; runIndex++) {
         if (!(next.invoke(cronExpression, time) instanceof Temporal nextTime)) {
           return Duration.ZERO;
