@@ -42,7 +42,8 @@ public final class Commutativity {
                     && first.operation().request().equals(second.operation().request()));
   }
 
-  private static boolean commute(AccessType first, AccessType second) {
+  /** Whether two such accesses leave the same number, or the same elements, in either order. */
+  public static boolean commute(AccessType first, AccessType second) {
     return first == second
         && (first == AccessType.READ
             || first == AccessType.APPEND

@@ -6,12 +6,16 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.replay.run.Experiment;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Derives {@link Experiment#issueOrder()} from a recording. */
+/**
+ * The causal order in which the actors' conflicting operations were issued, where one exists and
+ * nothing enforces it: two messages by their publishes, work after a response before the client's
+ * next request, the rest of a publisher before the delivery. Independent actors, awaited branches,
+ * retries and two synchronous requests have none.
+ */
 record IssueOrder(Recording recording) {
   /** {@code first} and {@code second} are the conflicting events. */
   List<Integer> listActors(ActorSet actors, Event first, Event second) {

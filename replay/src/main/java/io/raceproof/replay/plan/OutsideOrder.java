@@ -57,6 +57,10 @@ public final class OutsideOrder {
     return edgesByInput.getOrDefault(input.getId(), List.of());
   }
 
+  public boolean isEmpty() {
+    return edgesByInput.values().stream().allMatch(List::isEmpty);
+  }
+
   /**
    * Whether two actors can only run one after the other, in an order that does not reverse their
    * issue order.

@@ -150,6 +150,7 @@ public final class Planner {
         actors,
         eventsByActor,
         liveSet,
+        new ArgumentNoise(),
         new IssueOrder(recording).listActors(actors, first, second));
   }
 

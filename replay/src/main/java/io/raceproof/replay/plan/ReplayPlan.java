@@ -4,11 +4,8 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.KeyPattern;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.replay.run.Experiment;
-import io.raceproof.stores.sql.model.SqlKeys;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param contested the witness's key
  * @param eventsByActor each actor's recorded events, and last those that belong to no actor
- * @param issueOrder as in {@link Experiment#issueOrder()}
+ * @param issueOrder see {@link IssueOrder}; empty if there is none
  */
 public record ReplayPlan(
     Recording recording,
@@ -27,15 +24,15 @@ public record ReplayPlan(
     ActorSet actors,
     List<List<Event>> eventsByActor,
     LiveSet liveSet,
+    ArgumentNoise argumentNoise,
     List<Integer> issueOrder) {
   /**
    * Whether {@code key} is the contested key, apart from ids that a run allocates anew. A SQL row
    * has several keys, so any of its table's counts.
    */
   public boolean isContested(String key) {
-    return isSql()
-        ? SqlKeys.getTable(key).equals(SqlKeys.getTable(contested.key()))
-        : KeyPattern.inferPattern(key).equals(KeyPattern.inferPattern(contested.key()));
+    return StoreDrivers.getPattern(new Resource(contested.store(), key, ""))
+        .equals(StoreDrivers.getPattern(contested));
   }
 
   /** Whether some actor first reads the contested key and later writes it. */
@@ -52,16 +49,6 @@ public record ReplayPlan(
             types ->
                 types.indexOf(AccessType.READ) == 0
                     && types.stream().anyMatch(AccessType::isWrite));
-  }
-
-  private boolean isSql() {
-    return recording
-        .streamEvents()
-        .anyMatch(
-            event ->
-                event.operation().protocol() == Protocol.SQL
-                    && event.accesses().stream()
-                        .anyMatch(access -> access.resource().overlaps(contested)));
   }
 
   public List<Integer> listActors() {

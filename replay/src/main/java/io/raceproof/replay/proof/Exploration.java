@@ -17,8 +17,8 @@ import io.raceproof.sandbox.testbed.SandboxLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan's references and suspect schedules, and has the oracle judge them. Not thread-safe.
  */
 final class Exploration {
+  private static final int MAX_RUN_COUNT = 160;
+
   private static final String SETTINGS_REMEDY =
       "give the services in the catalog the settings and credentials that they need";
 
@@ -36,6 +38,7 @@ final class Exploration {
   private final Options options;
   private final ReferenceRuns references;
   private final SuspectJudge judge;
+  private final List<RunStep> suspectSteps = new ArrayList<>();
   private Verdict.@Nullable Inconclusive firstDoubt;
 
   Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
@@ -74,7 +77,7 @@ final class Exploration {
       if (verdict instanceof Verdict.Refuted && !judge.hasScreeningFailed()) {
         return verdict;
       }
-      throw new StateLeakException(ProcessReuse.NONE, judge.getHarmlessSchedules());
+      throw new StateLeakException(ProcessReuse.NONE, judge.getHarmlessRuns());
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       throw new StateLeakException(ProcessReuse.NONE);
@@ -87,84 +90,95 @@ final class Exploration {
     }
     references.checkRepeatable(List.of(0));
     checkConflictReached();
-    List<List<RunStep>> operations = listSoloOperations();
-    ScheduleSearch search = new ScheduleSearch(operations);
-    List<Schedule> schedules = listSchedules(operations, search);
-    for (List<Integer> order :
-        schedules.isEmpty()
-            ? List.<List<Integer>>of()
-            : ScheduleSearch.listOrders(plan.listActors())) {
-      if (order.size() > 1
-          && order.stream()
-              .allMatch(
-                  actor ->
-                      plan.findPublisher(actor).map(order::indexOf).orElse(-1)
-                          < order.indexOf(actor))) {
-        runReference(order);
-      }
+    List<List<Integer>> orders =
+        ScheduleSearch.listOrders(plan.listActors()).stream()
+            .filter(order -> order.size() > 1 && followsPublishers(order))
+            .toList();
+    for (List<Integer> order : orders) {
+      runReference(order);
     }
     if (firstDoubt != null) {
       return firstDoubt;
     }
-    int plannedCount = schedules.size();
-    for (int index = 0; index < schedules.size(); index++) {
-      Schedule schedule = schedules.get(index);
-      if (options.screenedSchedules.contains(schedule)) {
-        continue;
+    ScheduleSearch search = startSearch(orders);
+    int runCount = 0;
+    for (Optional<Schedule> next = search.takeSchedule();
+        next.isPresent();
+        next = search.takeSchedule()) {
+      if (runCount == getMaxRunCount()) {
+        addCutoff(runCount);
+        break;
       }
-      try {
-        RunResult suspect = runner.execute(schedule);
-        if (suspect.wasGuarded() && index < plannedCount) {
-          search.listEarlierPreemptions(schedule).stream()
-              .filter(earlier -> !schedules.contains(earlier))
-              .forEach(schedules::add);
-        }
-        Optional<Proof> proof = judge.proveHarm(schedule, suspect);
-        if (proof.isPresent()) {
-          return new Verdict.Confirmed(proof.get());
-        }
-      } catch (SandboxException e) {
-        addDoubt(e.toVerdict());
+      runCount++;
+      Optional<Proof> proof = runSuspect(search, next.get());
+      if (proof.isPresent()) {
+        return new Verdict.Confirmed(proof.get());
       }
     }
     findRejectedRequest().ifPresent(this::addDoubt);
-    if (schedules.isEmpty() && !attemptsWrite()) {
+    if (!attemptsWrite()) {
       addDoubt(
           new Verdict.Inconclusive(
               "In the sandbox, neither request writes " + plan.contested().key(), SETTINGS_REMEDY));
     }
     return firstDoubt != null
         ? firstDoubt
-        : new Verdict.Refuted(
-            schedules.isEmpty()
-                ? "Every interleaving of these requests equals a serial order"
-                : "No schedule did harm (" + schedules.size() + " tried)");
+        : new Verdict.Refuted("No schedule did harm (" + runCount + " tried)");
   }
 
-  private List<List<RunStep>> listSoloOperations() {
-    return plan.listActors().stream()
-        .map(
+  private boolean followsPublishers(List<Integer> order) {
+    return order.stream()
+        .allMatch(
             actor ->
-                references.getResult(List.of(actor)).operations().stream()
-                    .filter(step -> step.actorIndex() == actor)
-                    .toList())
-        .toList();
+                plan.findPublisher(actor).map(order::indexOf).orElse(-1) < order.indexOf(actor));
   }
 
-  private List<Schedule> listSchedules(List<List<RunStep>> operations, ScheduleSearch search) {
-    List<Schedule> schedules = new ArrayList<>();
-    if (!plan.issueOrder().isEmpty() || hasMonotonicInvariant(operations)) {
-      Stream.of(List.of(1, 0), List.of(0, 1))
-          .filter(order -> order.size() == plan.actors().size())
-          .forEach(order -> schedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order)));
+  /**
+   * A reference stands for its suspect schedule, unless that order can be infeasible or harmful.
+   */
+  private ScheduleSearch startSearch(List<List<Integer>> orders) {
+    ScheduleSearch search = new ScheduleSearch(plan, context.counterparts());
+    boolean orderMatters =
+        plan.actors().size() == 2
+            && (!context.outsideOrder().isEmpty()
+                || !plan.issueOrder().isEmpty()
+                || oracle.constrainsWriteOrder(
+                    references.streamSteps().map(RunStep::event).toList()));
+    orders.stream()
+        .filter(order -> order.size() == plan.actors().size())
+        .forEach(
+            orderMatters
+                ? search::addSerialSuspect
+                : order -> search.addRun(references.getResult(order)));
+    return search;
+  }
+
+  private Optional<Proof> runSuspect(ScheduleSearch search, Schedule schedule) throws IOException {
+    try {
+      RunResult screened = options.screenedRuns.get(schedule);
+      RunResult suspect = screened == null ? runner.execute(schedule) : screened;
+      search.addResult(schedule, suspect);
+      suspectSteps.addAll(suspect.operations());
+      return screened == null ? judge.proveHarm(schedule, suspect) : Optional.empty();
+    } catch (SandboxException e) {
+      addDoubt(e.toVerdict());
+      return Optional.empty();
     }
-    schedules.addAll(search.listSchedules(context.counterparts()));
-    return schedules;
   }
 
-  private boolean hasMonotonicInvariant(List<List<RunStep>> operations) {
-    return oracle.constrainsWriteOrder(
-        operations.stream().flatMap(List::stream).map(RunStep::event).toList());
+  private int getMaxRunCount() {
+    return options.reuse == ProcessReuse.NONE || plan.actors().size() > 2
+        ? MAX_RUN_COUNT / 4
+        : MAX_RUN_COUNT;
+  }
+
+  /** The pair's search decides a witness. Further actors only add schedules to it. */
+  private void addCutoff(int runCount) {
+    if (plan.actors().size() == 2) {
+      addDoubt(
+          new Verdict.Inconclusive(
+              "The first " + runCount + " schedules did no harm, but the requests have more", ""));
+    }
   }
 
   /** A request that the sandbox refuses outright, as with a missing credential, refutes nothing. */
@@ -193,8 +207,7 @@ final class Exploration {
 
   /** Another build may use other keys. */
   private boolean attemptsWrite() {
-    return references
-        .streamSteps()
+    return Stream.concat(references.streamSteps(), suspectSteps.stream())
         .flatMap(step -> step.event().accesses().stream())
         .anyMatch(
             access ->
@@ -234,14 +247,10 @@ final class Exploration {
       boolean recordedBuild,
       ProvenCauses provenCauses,
       ProcessReuse reuse,
-      Set<Schedule> screenedSchedules) {
+      Map<Schedule, RunResult> screenedRuns) {
     Options withLessReuse(StateLeakException leak) {
       return new Options(
-          patternUsages,
-          recordedBuild,
-          provenCauses,
-          leak.getNextReuse(),
-          leak.getHarmlessSchedules());
+          patternUsages, recordedBuild, provenCauses, leak.getNextReuse(), leak.getHarmlessRuns());
     }
   }
 }

@@ -20,6 +20,7 @@ import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -88,7 +89,7 @@ public final class Prover {
       }
       Exploration.Options options =
           new Exploration.Options(
-              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Set.of());
+              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Map.of());
       if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
         // An anomaly is often a harm, whose proof would wait for a second start.
         testbed.preferFreshProcesses(pair.get().liveSet().getOrigins());

@@ -1,27 +1,28 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
-import java.util.Set;
+import java.util.Map;
 
 /** Warm processes may remember earlier runs, so the plan must start again with less reuse. */
 final class StateLeakException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ProcessReuse nextReuse;
-  private final transient Set<Schedule> harmlessSchedules;
+  private final transient Map<Schedule, RunResult> harmlessRuns;
 
   StateLeakException(ProcessReuse nextReuse) {
-    this(nextReuse, Set.of());
+    this(nextReuse, Map.of());
   }
 
-  /** {@code harmlessSchedules} have passed screening and need not run again. */
-  StateLeakException(ProcessReuse nextReuse, Set<Schedule> harmlessSchedules) {
+  /** {@code harmlessRuns} have passed screening and need not run again. */
+  StateLeakException(ProcessReuse nextReuse, Map<Schedule, RunResult> harmlessRuns) {
     this.nextReuse = nextReuse;
-    this.harmlessSchedules = Set.copyOf(harmlessSchedules);
+    this.harmlessRuns = Map.copyOf(harmlessRuns);
   }
 
-  Set<Schedule> getHarmlessSchedules() {
-    return harmlessSchedules;
+  Map<Schedule, RunResult> getHarmlessRuns() {
+    return harmlessRuns;
   }
 
   ProcessReuse getNextReuse() {

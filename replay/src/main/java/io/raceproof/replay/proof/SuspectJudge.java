@@ -12,9 +12,9 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
@@ -26,7 +26,7 @@ final class SuspectJudge {
   private final Reproduction reproduction;
   private final Exploration.Options options;
   private final Consumer<Verdict.Inconclusive> doubts;
-  private final Set<Schedule> harmlessSchedules = new HashSet<>();
+  private final Map<Schedule, RunResult> harmlessRuns = new HashMap<>();
   private boolean screeningFailed;
 
   SuspectJudge(
@@ -53,8 +53,8 @@ final class SuspectJudge {
     return screeningFailed;
   }
 
-  Set<Schedule> getHarmlessSchedules() {
-    return harmlessSchedules;
+  Map<Schedule, RunResult> getHarmlessRuns() {
+    return harmlessRuns;
   }
 
   Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
@@ -65,8 +65,8 @@ final class SuspectJudge {
       references.repeatRuns();
       if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {
         screeningFailed = true;
-      } else if (!suspect.wasGuarded()) {
-        harmlessSchedules.add(schedule);
+      } else {
+        harmlessRuns.put(schedule, suspect);
       }
       return Optional.empty();
     }

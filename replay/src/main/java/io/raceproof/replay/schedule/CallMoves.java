@@ -64,10 +64,17 @@ final class CallMoves {
             call,
             counterpart,
             StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
+    boolean repeatsRecording = reply.filter(each -> !each.borrowed()).isPresent();
     if (schedule.perturbation() != Perturbation.NONE) {
+      log.addWaitingCall(call);
       // The perturbation alters generated arguments, but the run must follow its original.
       reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
-    } else if ((reply.filter(each -> !each.borrowed()).isEmpty() && plan.liveSet().addCallee(call))
+    } else if (!repeatsRecording
+        && !plan.argumentNoise().isMeasured(call)
+        && !StubReplies.listExamples(plan, call).isEmpty()) {
+      throw new UnmeasuredCallException(
+          new RunStep(actor, log.peekKey(call), call, RunStep.Execution.BORROWED));
+    } else if ((!repeatsRecording && plan.liveSet().addCallee(call))
         || (reply.isEmpty() && addUnrecordedCallee(call))) {
       throw new LiveSetGrewException(Events.describeRoute(call));
     }

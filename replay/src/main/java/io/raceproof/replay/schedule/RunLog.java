@@ -31,6 +31,7 @@ final class RunLog {
   private final Map<Long, Integer> actorsByDeliveryTrace = new HashMap<>();
   private final Map<Integer, Integer> operationCounts = new HashMap<>();
 
+  private final Map<String, Event> waitingCalls = new HashMap<>();
   private ActorSet actors;
 
   RunLog(ActorSet actors, Counterparts counterparts) {
@@ -78,6 +79,15 @@ final class RunLog {
   /** Returns the key that the waiting operation {@code event} gets if it is released next. */
   String peekKey(Event event) {
     return keys.peekKey(findActor(event), event);
+  }
+
+  void addWaitingCall(Event call) {
+    waitingCalls.putIfAbsent(peekKey(call), call);
+  }
+
+  /** Finds the call that waited with {@code stepKey}, whether or not it was answered. */
+  Optional<Event> findWaitingCall(String stepKey) {
+    return Optional.ofNullable(waitingCalls.get(stepKey));
   }
 
   void addRelease(Event event, RunStep.Execution execution) {

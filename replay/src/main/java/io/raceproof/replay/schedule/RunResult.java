@@ -1,8 +1,5 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -24,21 +21,4 @@ public record RunResult(
     List<RunStep> operations,
     List<StoreState> statesAfterSteps,
     Verdict.@Nullable Inconclusive doubt,
-    boolean blocked) {
-  /**
-   * Whether something before the preemption, such as a monitor or a {@code WATCH}, may have
-   * protected an actor.
-   */
-  public boolean wasGuarded() {
-    List<Event> commands =
-        operations.stream()
-            .map(RunStep::event)
-            .filter(event -> event.kind() == EventKind.COMMAND)
-            .toList();
-    return blocked
-        || (commands.stream().anyMatch(command -> command.accesses().isEmpty())
-            && commands.stream()
-                .flatMap(command -> command.accesses().stream())
-                .anyMatch(access -> access.type() == AccessType.FAILED_CLAIM));
-  }
-}
+    boolean blocked) {}

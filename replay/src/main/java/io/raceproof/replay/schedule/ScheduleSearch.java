@@ -1,55 +1,80 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the suspect schedules worth running, fewest preemptions first, so that the first harmful
- * one is minimal. Each is simulated on the actors' solo operations, and kept only if it orders
- * their conflicts unlike every serial order and every earlier schedule.
+ * Dynamic partial-order reduction: each race of an executed run yields the schedule that reverses
+ * it, which runs unless an equivalent one has. Schedules with the fewest preemptions come first, so
+ * the first harmful one needs no minimization. Not thread-safe.
+ *
+ * <p>Increments never race with each other. Their order distinguishes only schedules with one
+ * preemption, so that a counter in every service does not multiply the runs.
  */
 public final class ScheduleSearch {
-  private static final int MAX_SCHEDULE_COUNT = 40;
-  private static final int MAX_PREEMPTION_POINT_COUNT = 24;
-  private static final int MAX_EARLIER_POINT_COUNT = 3;
-  private static final Set<AccessType> ADDITIONS = Set.of(AccessType.APPEND, AccessType.INCREMENT);
+  /** Of the calls before a preemption that blocks, this many are tried as earlier points. */
+  private static final int MAX_CALL_POINT_COUNT = 3;
 
-  private final List<List<RunStep>> operationsByActor;
-  private final List<Conflict> conflicts = new ArrayList<>();
+  /** Keeps production's order within every bound on the search. */
+  private static final int MAX_RUNS_BEFORE_PRODUCTION = 8;
 
-  /** {@code operationsByActor} holds the commands and calls of each actor's solo run. */
-  public ScheduleSearch(List<List<RunStep>> operationsByActor) {
-    this.operationsByActor = operationsByActor;
-    List<Point> points =
-        IntStream.range(0, operationsByActor.size())
-            .boxed()
-            .flatMap(
-                actor ->
-                    IntStream.range(0, operationsByActor.get(actor).size())
-                        .mapToObj(index -> new Point(actor, index)))
-            .filter(point -> !isImpliedByAcquisition(getEvent(point)))
-            .toList();
-    for (Point first : points) {
-      for (Point second : points) {
-        if (first.actor < second.actor && Events.conflict(getEvent(first), getEvent(second))) {
-          conflicts.add(new Conflict(first, second));
-        }
-      }
-    }
+  private static final int MAX_PRODUCTION_RUN_COUNT = 3;
+
+  private final ReplayPlan plan;
+  private final Counterparts counterparts;
+  private final int actorCount;
+  private final List<Interleaving> explored = new ArrayList<>();
+  private final List<List<Footprint>> runs = new ArrayList<>();
+
+  /** The operations that were seen to hold or wait for a lock that no command shows. */
+  private final Set<String> exclusiveStepKeys = new HashSet<>();
+
+  private final Set<Schedule> takenSchedules = new HashSet<>();
+  private final Map<Schedule, List<Footprint>> blockedRuns = new HashMap<>();
+  private final Deque<Schedule> serialSchedules = new ArrayDeque<>();
+  private final PriorityQueue<Reversal> reversals =
+      new PriorityQueue<>(
+          Comparator.comparingInt(Reversal::preemptionCount)
+              .thenComparing(reversal -> !reversal.contested())
+              .thenComparingInt(Reversal::sequenceNumber));
+  private int reversalCount;
+  private @Nullable Reversal currentReversal;
+  private @Nullable Schedule pendingProduction;
+  private @Nullable Schedule currentProduction;
+  private int productionRunCount;
+
+  /**
+   * Runs the later operation of {@code race} before {@code delayed}, of the earlier one's actor.
+   */
+  private record Reversal(
+      Interleaving source,
+      Interleaving.Race race,
+      Interleaving.Node delayed,
+      List<Integer> turns,
+      int preemptionCount,
+      boolean contested,
+      int sequenceNumber) {}
+
+  public ScheduleSearch(ReplayPlan plan, Counterparts counterparts) {
+    this.plan = plan;
+    this.counterparts = counterparts;
+    actorCount = plan.actors().size();
+    pendingProduction = estimateProductionSchedule(plan, counterparts);
   }
 
   /** Returns every order of every non-empty subset of {@code actors}, shortest first. */
@@ -66,185 +91,166 @@ public final class ScheduleSearch {
 
   /** Returns production's interleaving, assuming that the actors repeat their recorded steps. */
   public static Schedule estimateProductionSchedule(ReplayPlan plan, Counterparts counterparts) {
-    List<List<RunStep>> operations = new ArrayList<>();
+    List<RunStep> operations = new ArrayList<>();
     for (int actor : plan.listActors()) {
-      operations.add(
-          plan.eventsByActor().get(actor).stream()
-              .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
-              .filter(plan.liveSet()::contains)
-              .map(
-                  event ->
-                      new RunStep(
-                          actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE))
-              .toList());
+      plan.eventsByActor().get(actor).stream()
+          .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
+          .filter(plan.liveSet()::contains)
+          .sorted(Events.BY_START)
+          .map(
+              event ->
+                  new RunStep(actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE))
+          .forEach(operations::add);
     }
-    return new Schedule(
-        Schedule.Mode.SUSPECT,
-        new ScheduleSearch(operations).listProductionSegments(counterparts),
-        plan.listActors());
+    return OperationOrder.createSchedule(
+        OperationOrder.listProductionTurns(operations, counterparts), plan.actors().size());
   }
 
-  public List<Schedule> listSchedules(Counterparts counterparts) {
-    List<List<Integer>> orders =
-        listOrders(IntStream.range(0, operationsByActor.size()).boxed().toList()).stream()
-            .filter(order -> order.size() == operationsByActor.size())
-            .toList();
-    List<List<Schedule.Segment>> prefixes = new ArrayList<>();
-    for (int length = 1; length <= 2; length++) {
-      for (List<Integer> order : orders) {
-        addPrefixes(List.of(), order.subList(0, length), prefixes);
-      }
-      if (length == 1) {
-        prefixes.add(listProductionSegments(counterparts));
-      }
-    }
-    List<Schedule> candidates =
-        prefixes.stream()
-            .distinct()
-            .flatMap(
-                segments ->
-                    orders.stream()
-                        .map(order -> new Schedule(Schedule.Mode.SUSPECT, segments, order)))
-            .toList();
-    // Additions commute, so schedules that differ only in their order come last.
-    Set<Schedule> selected = new LinkedHashSet<>();
-    for (List<Conflict> relevant :
-        List.of(
-            conflicts.stream().filter(conflict -> !onlyPerforms(conflict, ADDITIONS)).toList(),
-            conflicts.stream()
-                .filter(conflict -> !onlyPerforms(conflict, Set.of(AccessType.APPEND)))
-                .toList())) {
-      if (relevant.stream().allMatch(conflict -> onlyPerforms(conflict, ADDITIONS))) {
-        continue;
-      }
-      Set<List<Boolean>> seen =
-          Stream.concat(orders.stream().map(Schedule::ofReference), selected.stream())
-              .map(schedule -> orderConflicts(schedule, relevant))
-              .collect(Collectors.toCollection(HashSet::new));
-      candidates.stream()
-          .filter(schedule -> seen.add(orderConflicts(schedule, relevant)))
-          .limit(selected.isEmpty() ? MAX_SCHEDULE_COUNT : MAX_SCHEDULE_COUNT / 5)
-          .forEach(selected::add);
-    }
-    return List.copyOf(selected);
+  /** Makes the serial {@code order} a suspect schedule, which keeps the outside order. */
+  public void addSerialSuspect(List<Integer> order) {
+    serialSchedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order));
   }
 
-  /**
-   * Lists schedules that order the conflicts as {@code schedule} does, but preempt an actor before
-   * the calls that lead to its conflicting command. There it holds no monitor or thread of their
-   * callees.
-   */
-  public List<Schedule> listEarlierPreemptions(Schedule schedule) {
-    return IntStream.range(0, MAX_EARLIER_POINT_COUNT)
-        .mapToObj(
-            level ->
-                new Schedule(
-                    schedule.mode(),
-                    schedule.segments().stream()
-                        .map(segment -> shortenSegment(segment, level))
-                        .toList(),
-                    schedule.actorOrder()))
-        .filter(earlier -> !earlier.equals(schedule))
-        .distinct()
-        .toList();
+  /** Continues the search from a run of all actors. */
+  public void addRun(RunResult result) {
+    List<Footprint> footprints = Footprint.listAll(result);
+    runs.add(footprints);
+    addInterleaving(footprints);
   }
 
-  /**
-   * Ends {@code segment} before its last call but {@code level}, or else right after its last
-   * conflict.
-   */
-  private Schedule.Segment shortenSegment(Schedule.Segment segment, int level) {
-    int operationCount = segment.operationCount();
-    for (int callCount = 0; callCount <= level && operationCount > 0; operationCount--) {
-      Point last = new Point(segment.actor(), operationCount - 1);
-      if (conflicts.stream()
-          .anyMatch(
-              conflict ->
-                  (conflict.first.equals(last) || conflict.second.equals(last))
-                      && !onlyPerforms(conflict, ADDITIONS))) {
-        break;
-      }
-      callCount += getEvent(last).kind() == EventKind.CALL ? 1 : 0;
+  private void addInterleaving(List<Footprint> footprints) {
+    Interleaving interleaving = new Interleaving(footprints, actorCount, exclusiveStepKeys);
+    explored.add(interleaving);
+    interleaving.listRaces().forEach(race -> addReversal(interleaving, race, race.earlier()));
+  }
+
+  /** Reports the run of the {@code schedule} that {@link #takeSchedule} has just returned. */
+  public void addResult(Schedule schedule, RunResult result) {
+
+    addRun(result);
+    if (result.blocked()) {
+      blockedRuns.put(schedule, runs.get(runs.size() - 1));
     }
-    return new Schedule.Segment(segment.actor(), operationCount);
+    if (schedule.equals(currentProduction) && ++productionRunCount < MAX_PRODUCTION_RUN_COUNT) {
+      // A step that production did not take, as to fill a cache, shifts the segments.
+      List<Integer> turns = OperationOrder.listProductionTurns(result.operations(), counterparts);
+      pendingProduction =
+          isExplored(turns, false) ? null : OperationOrder.createSchedule(turns, actorCount);
+    }
   }
 
-  private void addPrefixes(
-      List<Schedule.Segment> prefix, List<Integer> actors, List<List<Schedule.Segment>> prefixes) {
-    if (prefix.size() == actors.size()) {
-      prefixes.add(prefix);
+  /** Where {@code run} left {@code turns}, one actor waited for the one that moved instead. */
+  private void addExclusion(List<Integer> turns, List<Footprint> run) {
+    int index = 0;
+    while (index < Math.min(turns.size(), run.size())
+        && run.get(index).actor() == turns.get(index)) {
+      index++;
+    }
+    if (index == Math.min(turns.size(), run.size())) {
       return;
     }
-    int actor = actors.get(prefix.size());
-    conflicts.stream()
-        .flatMap(conflict -> Stream.of(conflict.first, conflict.second))
-        .filter(point -> point.actor == actor)
-        .map(Point::index)
-        .distinct()
-        .sorted()
-        .limit(MAX_PREEMPTION_POINT_COUNT)
-        .forEach(
-            index ->
-                addPrefixes(
-                    Stream.concat(prefix.stream(), Stream.of(new Schedule.Segment(actor, index)))
-                        .toList(),
-                    actors,
-                    prefixes));
+    int waiter = turns.get(index);
+    int holder = run.get(index).actor();
+    List<Footprint> exclusive = new ArrayList<>(List.of(run.get(index)));
+    run.stream()
+        .limit(index)
+        .filter(each -> each.actor() == holder)
+        .reduce((earlier, later) -> later)
+        .ifPresent(exclusive::add);
+    run.stream()
+        .skip(index)
+        .filter(each -> each.actor() == waiter)
+        .findFirst()
+        .ifPresent(exclusive::add);
+    if (exclusiveStepKeys.addAll(exclusive.stream().map(Footprint::stepKey).toList())) {
+      explored.clear();
+      reversals.clear();
+      runs.forEach(this::addInterleaving);
+    }
   }
 
-  private List<Schedule.Segment> listProductionSegments(Counterparts counterparts) {
-    SortedMap<Long, Schedule.Segment> segmentsByTime = new TreeMap<>();
-    conflicts.stream()
-        .flatMap(conflict -> Stream.of(conflict.first, conflict.second))
-        .distinct()
-        .forEach(
-            point ->
-                counterparts
-                    .findRecorded(operationsByActor.get(point.actor).get(point.index).stepKey())
-                    .ifPresent(
-                        recorded ->
-                            segmentsByTime.put(
-                                Events.isWrite(recorded)
-                                    ? recorded.position().endMicros()
-                                    : recorded.position().startMicros(),
-                                new Schedule.Segment(point.actor, point.index + 1))));
-    return List.copyOf(segmentsByTime.values());
+  /** Returns the next schedule to run, or nothing once the search has ended. */
+  public Optional<Schedule> takeSchedule() {
+    Schedule schedule;
+    do {
+      schedule = pollSchedule();
+    } while (schedule != null && !takenSchedules.add(schedule));
+    return Optional.ofNullable(schedule);
   }
 
-  /** Returns, for each conflict, whether {@code schedule} performs its first operation first. */
-  private static List<Boolean> orderConflicts(Schedule schedule, List<Conflict> conflicts) {
-    return conflicts.stream()
-        .map(conflict -> findTurn(schedule, conflict.first) < findTurn(schedule, conflict.second))
-        .toList();
-  }
-
-  private static int findTurn(Schedule schedule, Point point) {
-    for (int turn = 0; turn < schedule.segments().size(); turn++) {
-      Schedule.Segment segment = schedule.segments().get(turn);
-      if (segment.actor() == point.actor && point.index < segment.operationCount()) {
-        return turn;
+  private @Nullable Schedule pollSchedule() {
+    if (currentReversal != null && !isExplored(currentReversal.turns, false)) {
+      Reversal failed = currentReversal;
+      List<Footprint> blockedRun =
+          blockedRuns.get(OperationOrder.createSchedule(failed.turns, actorCount));
+      addEarlierPreemption(failed, blockedRun != null);
+      if (blockedRun != null) {
+        addExclusion(failed.turns, blockedRun);
       }
     }
-    return schedule.segments().size() + schedule.actorOrder().indexOf(point.actor);
+    currentReversal = null;
+    if (!serialSchedules.isEmpty()) {
+      return serialSchedules.remove();
+    }
+    Reversal next = reversals.peek();
+    for (;
+        next != null && isExplored(next.turns, next.preemptionCount <= 1);
+        next = reversals.peek()) {
+      reversals.remove();
+    }
+    if (pendingProduction != null
+        && (next == null
+            || next.preemptionCount > 1
+            || takenSchedules.size() >= MAX_RUNS_BEFORE_PRODUCTION)) {
+      currentProduction = pendingProduction;
+      pendingProduction = null;
+      return currentProduction;
+    }
+    currentReversal = reversals.poll();
+    return next == null ? null : OperationOrder.createSchedule(next.turns, actorCount);
   }
 
-  private boolean onlyPerforms(Conflict conflict, Set<AccessType> types) {
-    return Stream.of(conflict.first, conflict.second)
-        .flatMap(point -> getEvent(point).accesses().stream())
-        .allMatch(access -> types.contains(access.type()));
+  private boolean isExplored(List<Integer> turns, boolean strict) {
+    return explored.stream().anyMatch(interleaving -> interleaving.allowsPrefix(turns, strict));
   }
 
-  /** The order in which actors take a lock decides the order of their other operations on it. */
-  private static boolean isImpliedByAcquisition(Event event) {
-    return event.accesses().stream()
-        .allMatch(access -> access.resource().isLock() && access.type() != AccessType.CLAIM);
+  /**
+   * The code did not follow {@code failed}, so the delayed actor holds something that the other
+   * needs. It took that with an earlier conflicting command or, if the run was blocked outside any
+   * gate, at a point that no command shows: a monitor, a server's only thread or a row lock.
+   */
+  private void addEarlierPreemption(Reversal failed, boolean blocked) {
+    Interleaving source = failed.source;
+    List<Interleaving.Node> operations = source.listOperations(failed.delayed.getActor());
+    int callCount = 0;
+    for (int position = failed.race.earlier().position() - 1; position >= 0; position--) {
+      Interleaving.Node operation = operations.get(position);
+      boolean mayAcquire =
+          blocked
+              ? (operation.footprint().call() && ++callCount <= MAX_CALL_POINT_COUNT)
+                  || source.hasConflict(operation)
+                  || (position > 0 && source.hasConflict(operations.get(position - 1)))
+              : operation.conflictsWith(failed.race.later());
+      if (mayAcquire && position < failed.delayed.position()) {
+        addReversal(source, failed.race, operation);
+        return;
+      }
+    }
   }
 
-  private Event getEvent(Point point) {
-    return operationsByActor.get(point.actor).get(point.index).event();
+  private void addReversal(Interleaving source, Interleaving.Race race, Interleaving.Node delayed) {
+    List<Integer> turns = source.listReversedTurns(delayed, race.later());
+    boolean contested =
+        race.later().footprint().accesses().stream()
+            .anyMatch(access -> plan.isContested(access.resource().key()));
+    reversals.add(
+        new Reversal(
+            source,
+            race,
+            delayed,
+            turns,
+            source.countPreemptions(turns),
+            contested,
+            reversalCount++));
   }
-
-  private record Point(int actor, int index) {}
-
-  private record Conflict(Point first, Point second) {}
 }

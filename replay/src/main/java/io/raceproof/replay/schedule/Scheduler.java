@@ -3,6 +3,7 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
@@ -27,20 +29,56 @@ public final class Scheduler {
   /** With {@code captureStates}, the result holds the stores' state after each step. */
   public static RunResult executeSchedule(
       RunContext context, Schedule schedule, boolean captureStates) throws IOException {
+    boolean fresh = context.testbed().hasFreshProcesses();
+    while (true) {
+      try {
+        return executeRun(
+            context,
+            schedule,
+            captureStates,
+            new RunLog(context.plan().actors(), context.counterparts()));
+      } catch (UnmeasuredCallException e) {
+        measureArguments(context, schedule, e.getCall());
+        if (fresh) {
+          context.testbed().restartProcesses();
+        }
+      }
+    }
+  }
+
+  /**
+   * Repeats {@code schedule} with other clocks and random values, to see what changes in {@code
+   * call}.
+   */
+  private static void measureArguments(RunContext context, Schedule schedule, RunStep call)
+      throws IOException {
+    RunLog log = new RunLog(context.plan().actors(), context.counterparts());
+    try {
+      executeRun(context, schedule.withPerturbation(Perturbation.ALL), false, log);
+    } catch (SandboxException unanswered) {
+      // The run only has to reach the call.
+    }
+    context
+        .plan()
+        .argumentNoise()
+        .addRepetition(call.event(), log.findWaitingCall(call.stepKey()).orElse(call.event()));
+  }
+
+  private static RunResult executeRun(
+      RunContext context, Schedule schedule, boolean captureStates, RunLog log) throws IOException {
     context.seed().resetStores();
     for (StoreState.Entry entry : schedule.alteredEntries()) {
       context.stores().replaceEntry(entry);
     }
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
-      RunLog log = new RunLog(context.plan().actors(), context.counterparts());
       MoveFinder finder = new MoveFinder(context, schedule, log);
       List<StoreState> states = new ArrayList<>();
       Set<Integer> idleActors = new HashSet<>();
       boolean blocked = false;
       for (int moveCount = 0; ; moveCount++) {
         List<Move> moves = finder.listMoves();
-        Optional<Move> move = selectMove(moves, schedule, log);
+        Optional<Move> move = selectMove(moves, schedule, log::countOperations);
         if (move.isEmpty()) {
           break;
         }
@@ -126,10 +164,11 @@ public final class Scheduler {
    * the outside order holds back comes last, when the actor that it waits for has nothing left to
    * do.
    */
-  static Optional<Move> selectMove(List<Move> moves, Schedule schedule, RunLog log) {
+  static Optional<Move> selectMove(
+      List<Move> moves, Schedule schedule, IntUnaryOperator operationCounts) {
     List<Integer> priority = new ArrayList<>(List.of(RunStep.SHARED_ACTOR));
     schedule.segments().stream()
-        .filter(segment -> log.countOperations(segment.actor()) < segment.operationCount())
+        .filter(segment -> operationCounts.applyAsInt(segment.actor()) < segment.operationCount())
         .map(Schedule.Segment::actor)
         .forEach(priority::add);
     priority.addAll(schedule.actorOrder());

@@ -8,14 +8,12 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.replay.oracle.CallArguments;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,41 +29,21 @@ public final class StubReplies {
    */
   public static Optional<Reply> findReply(
       ReplayPlan plan, Event call, Optional<Event> counterpart, Set<String> allocatedIds) {
-    String route = Events.describeRoute(call);
-    List<Event> examples =
-        plan.recording()
-            .streamEvents()
-            .filter(
-                event ->
-                    event.kind() == EventKind.CALL
-                        && Events.describeRoute(event).equals(route)
-                        && hasWholeReply(event))
-            .toList();
+    List<Event> examples = listExamples(plan, call);
     CallArguments arguments = CallArguments.of(call, allocatedIds);
+    Set<String> noisyNames = plan.argumentNoise().getNoisyNames(call);
     List<Event> equivalents =
         examples.stream()
             .filter(
                 example ->
                     arguments.matches(
-                        CallArguments.of(
-                            example,
-                            findAllocatedIds(
-                                plan
-                                    .recording()
-                                    .getTrace(example.position().traceId())
-                                    .events()
-                                    .stream()))))
+                        CallArguments.of(example, findAllocatedIds(streamWorkflow(plan, example))),
+                        noisyNames))
             .toList();
     // In another build, the same call comes from another site.
     Optional<Event> own =
         counterpart
-            .filter(
-                recorded ->
-                    equivalents.contains(recorded)
-                        || (examples.contains(recorded)
-                            && arguments.differsOnlyInNewIds(
-                                CallArguments.of(recorded, Set.of()),
-                                text -> isRecorded(plan, text))))
+            .filter(equivalents::contains)
             .or(
                 () ->
                     equivalents.stream()
@@ -104,13 +82,26 @@ public final class StubReplies {
         .collect(Collectors.toSet());
   }
 
-  private static boolean isRecorded(ReplayPlan plan, String text) {
-    Pattern word = Pattern.compile("(?<!\\w)" + Pattern.quote(text) + "(?!\\w)");
+  /** Lists the recorded calls with the route of {@code call} and a whole reply. */
+  public static List<Event> listExamples(ReplayPlan plan, Event call) {
+    String route = Events.describeRoute(call);
     return plan.recording()
         .streamEvents()
-        .map(Event::operation)
-        .flatMap(operation -> Stream.of(operation.request(), operation.response()))
-        .anyMatch(bytes -> word.matcher(bytes.toUtf8()).find());
+        .filter(
+            event ->
+                event.kind() == EventKind.CALL
+                    && Events.describeRoute(event).equals(route)
+                    && hasWholeReply(event))
+        .toList();
+  }
+
+  /** Returns the events of the actor and of the trace of {@code recorded}. */
+  private static Stream<Event> streamWorkflow(ReplayPlan plan, Event recorded) {
+    return Stream.concat(
+        plan.eventsByActor().stream()
+            .filter(events -> events.contains(recorded))
+            .flatMap(List::stream),
+        plan.recording().getTrace(recorded.position().traceId()).events().stream());
   }
 
   private static boolean hasWholeReply(Event call) {

@@ -28,6 +28,7 @@ import io.raceproof.protocol.witness.Witness;
 import io.raceproof.stores.redis.model.RedisCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Builds the recorded trace of one request on one process, whose clock is uncertain by 5
@@ -113,19 +114,21 @@ public final class TraceBuilder {
         .orElseThrow();
   }
 
-  public static Candidate createCandidate(TraceBuilder first, TraceBuilder second) {
+  /** The last events of the first two traces conflict, and the other traces are related. */
+  public static Candidate createCandidate(TraceBuilder... traces) {
     Witness witness =
         new Witness(
             Signature.of(0, 0, 0),
             0,
             Anomaly.NONE,
             0,
-            first.getLastEvent().getId(),
-            second.getLastEvent().getId(),
-            List.of(),
+            traces[0].getLastEvent().getId(),
+            traces[1].getLastEvent().getId(),
+            Stream.of(traces).skip(2).map(trace -> trace.traceId).toList(),
             0,
             0);
-    return new Candidate(witness, List.of(first.build(), second.build()), List.of(), List.of());
+    return new Candidate(
+        witness, Stream.of(traces).map(TraceBuilder::build).toList(), List.of(), List.of());
   }
 
   public Event getLastEvent() {

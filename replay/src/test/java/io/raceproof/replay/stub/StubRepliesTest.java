@@ -9,7 +9,6 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class StubRepliesTest {
@@ -25,9 +24,15 @@ class StubRepliesTest {
           Declarations.NONE);
 
   @Test
-  void ignoresRandomArgumentsAndTheirOrder() {
-    assertThat(findReply("nonce=aaaaaaaa-9d4a-4b6f-8a2c-1e5d7f9b3c6a&sku=7"))
-        .contains(new StubReplies.Reply(firstCall, false));
+  void ignoresOnlyArgumentsThatARepetitionChanged() {
+    String query = "nonce=aaaaaaaa-9d4a-4b6f-8a2c-1e5d7f9b3c6a&sku=7";
+    assertThat(findReply(query)).isEmpty();
+
+    plan.argumentNoise()
+        .addRepetition(firstCall, createQuote(1, "sku=7&nonce=b7T_2mw").getLastEvent());
+
+    assertThat(findReply(query)).contains(new StubReplies.Reply(firstCall, false));
+    assertThat(findReply("sku=9&nonce=b7T_2mw")).isEmpty();
   }
 
   @Test
@@ -36,22 +41,18 @@ class StubRepliesTest {
   }
 
   @Test
-  void ignoresOnlyIdsThatProductionNeverSaw() {
-    TraceBuilder trace = createQuote(1, "sku=sku-1007&nonce=Zk3-9xQ");
-    Event recorded = trace.getLastEvent();
-    ReplayPlan noncePlan =
-        TraceBuilder.planPair(
-            trace.addAccess(130, AccessType.WRITE, "price", 1),
-            createQuote(2, "sku=sku-1008").addAccess(131, AccessType.WRITE, "price", 2),
-            Declarations.NONE);
-    Function<String, Optional<StubReplies.Reply>> lookup =
-        query ->
-            StubReplies.findReply(
-                noncePlan, createQuote(1, query).getLastEvent(), Optional.of(recorded), Set.of());
+  void comparesNumbersOfAnyMagnitudeUnlessTheyWereAllocated() {
+    Event recorded = createQuote(1, "value=1800000000").getLastEvent();
+    Event call = createQuote(1, "value=1800000005").getLastEvent();
 
-    assertThat(lookup.apply("sku=sku-1007&nonce=b7T_2mw"))
-        .contains(new StubReplies.Reply(recorded, false));
-    assertThat(lookup.apply("sku=sku-1008&nonce=b7T_2mw")).isEmpty();
+    assertThat(
+            CallArguments.of(call, Set.of())
+                .matches(CallArguments.of(recorded, Set.of()), Set.of()))
+        .isFalse();
+    assertThat(
+            CallArguments.of(call, Set.of("1800000005"))
+                .matches(CallArguments.of(recorded, Set.of("1800000000")), Set.of()))
+        .isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.raceproof.stores.api;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.MessageLink;
@@ -35,6 +36,15 @@ public interface StoreDriver {
 
   /** Renders a command's result, in full. Equivalent results have equal text. */
   String describeResult(Event command);
+
+  /**
+   * Returns the accesses that {@code command} may perform although they are recorded at another
+   * command of its transaction, or not at all. The search preempts there, and the server shows what
+   * becomes visible.
+   */
+  default List<Access> listLatentAccesses(Event command, List<Event> runEvents) {
+    return List.of();
+  }
 
   /** Whether the consumer of {@code delivery} receives what {@code publish} publishes. */
   default boolean reachesConsumer(Event publish, Event delivery) {

@@ -2,6 +2,8 @@ package io.raceproof.stores.redis.server;
 
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -13,6 +15,7 @@ import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.redis.model.KeyType;
+import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisDelivery;
 import io.raceproof.stores.redis.model.RedisIdentity;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Replays Redis commands against a private Redis or Valkey server. */
 public final class RedisDriver implements StoreDriver {
@@ -79,6 +83,20 @@ public final class RedisDriver implements StoreDriver {
     return operation.response().isEmpty()
         ? ""
         : RedisText.describeValue(Resp.decodeValue(operation.response()));
+  }
+
+  /** WATCH and EXEC each read the versions of the watched keys. */
+  @Override
+  public List<Access> listLatentAccesses(Event command, List<Event> runEvents) {
+    RedisRequest request = RedisRequest.fromBytes(command.operation().request());
+    return Stream.concat(
+            request.watchedKeys().stream(),
+            request.commands().stream()
+                .filter(each -> each.name().equals("WATCH"))
+                .flatMap(watch -> watch.arguments().stream()))
+        .map(key -> RedisClassifier.createResource(command.operation().target(), key))
+        .map(key -> Access.of(key, AccessType.READ))
+        .toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -69,6 +70,11 @@ public final class SqlDriver implements StoreDriver {
           : "OK";
     }
     return results.stream().map(SqlResult::toString).collect(Collectors.joining("; "));
+  }
+
+  @Override
+  public List<Access> listLatentAccesses(Event command, List<Event> runEvents) {
+    return LatentAccesses.listAll(command, runEvents);
   }
 
   @Override

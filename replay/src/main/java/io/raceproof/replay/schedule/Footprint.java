@@ -1,0 +1,93 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.Commutativity;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.stores.api.StoreDrivers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What one command or call of a run may touch.
+ *
+ * @param call whether it may take a monitor or thread of another service
+ */
+record Footprint(int actor, String stepKey, boolean call, List<Access> accesses) {
+  /** What can change if two operations of different actors swap, in ascending order. */
+  enum Dependence {
+    NONE,
+    /** Two increments return other numbers, and leave the same one. */
+    RESULTS,
+    STATE
+  }
+
+  /**
+   * Lists the actors' operations in the order in which they took effect. A statement that waited
+   * for a lock did so when it completed.
+   */
+  static List<Footprint> listAll(RunResult result) {
+    List<Event> completed = result.run().steps().stream().map(RunStep::event).toList();
+    Map<EventId, Long> completionIndexes = new HashMap<>();
+    for (Event event : completed) {
+      if (event.kind() == EventKind.COMMAND) {
+        completionIndexes.put(event.getId(), (long) completionIndexes.size());
+      }
+    }
+    return OperationOrder.sortByTime(
+            result.operations(),
+            step -> Optional.ofNullable(completionIndexes.get(step.event().getId())))
+        .stream()
+        .map(
+            step ->
+                new Footprint(
+                    step.actorIndex(),
+                    step.stepKey(),
+                    step.event().kind() == EventKind.CALL,
+                    listAccesses(step.event(), completed)))
+        .toList();
+  }
+
+  private static List<Access> listAccesses(Event operation, List<Event> runEvents) {
+    List<Access> accesses = new ArrayList<>(operation.accesses());
+    StoreDrivers.findDriver(operation.operation().protocol())
+        .ifPresent(driver -> accesses.addAll(driver.listLatentAccesses(operation, runEvents)));
+    // The order in which actors take a library's lock decides that of their other operations on it.
+    accesses.removeIf(access -> access.resource().isLock() && access.type() != AccessType.CLAIM);
+    for (MessageLink message : operation.messages()) {
+      if (runEvents.stream()
+          .anyMatch(entry -> Events.isDelivery(entry) && Events.shareQueue(operation, entry))) {
+        Resource queue = new Resource("queue", Long.toString(message.orderingKey()), "");
+        accesses.add(Access.of(queue, AccessType.WRITE));
+      }
+    }
+    return accesses;
+  }
+
+  Dependence findDependence(Footprint other) {
+    Dependence dependence = Dependence.NONE;
+    for (Access access : accesses) {
+      for (Access otherAccess : other.accesses) {
+        if (!access.resource().overlaps(otherAccess.resource())) {
+          continue;
+        }
+        if (!Commutativity.commute(access.type(), otherAccess.type())) {
+          return Dependence.STATE;
+        }
+        if (access.type() == AccessType.INCREMENT) {
+          dependence = Dependence.RESULTS;
+        }
+      }
+    }
+    return dependence;
+  }
+}

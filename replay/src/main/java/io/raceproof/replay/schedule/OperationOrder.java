@@ -1,0 +1,83 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.Events;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Converts orders of operations to schedules. */
+final class OperationOrder {
+  private record TimedStep(RunStep step, long time) {}
+
+  private OperationOrder() {}
+
+  /**
+   * Merges the actors' {@code operations} by time, and omits those of no actor. Each actor keeps
+   * its own order, and an operation without a time stays with its predecessor.
+   */
+  static List<RunStep> sortByTime(
+      List<RunStep> operations, Function<RunStep, Optional<Long>> times) {
+    Map<Integer, Long> latestTimes = new HashMap<>();
+    List<TimedStep> steps = new ArrayList<>();
+    for (RunStep step : operations) {
+      if (step.actorIndex() != RunStep.SHARED_ACTOR) {
+        long time = times.apply(step).orElse(Long.MIN_VALUE);
+        steps.add(new TimedStep(step, latestTimes.merge(step.actorIndex(), time, Math::max)));
+      }
+    }
+    return steps.stream()
+        .sorted(Comparator.comparingLong(TimedStep::time))
+        .map(TimedStep::step)
+        .toList();
+  }
+
+  /**
+   * Returns the actor of each of {@code operations}, in the order of their recorded counterparts.
+   */
+  static List<Integer> listProductionTurns(List<RunStep> operations, Counterparts counterparts) {
+    return sortByTime(
+            operations,
+            step -> counterparts.findRecorded(step.stepKey()).map(OperationOrder::estimateMicros))
+        .stream()
+        .map(RunStep::actorIndex)
+        .toList();
+  }
+
+  /** Of two commands in flight together, the read is taken to miss the write. */
+  private static long estimateMicros(Event recorded) {
+    return Events.isWrite(recorded)
+        ? recorded.position().endMicros()
+        : recorded.position().startMicros();
+  }
+
+  /**
+   * Returns the schedule whose first operations belong to the actors in {@code turns}. The last of
+   * them then continues.
+   */
+  static Schedule createSchedule(List<Integer> turns, int actorCount) {
+    List<Schedule.Segment> segments = new ArrayList<>();
+    int[] counts = new int[actorCount];
+    int lastActor = turns.isEmpty() ? 0 : turns.get(0);
+    for (int actor : turns) {
+      if (actor != lastActor) {
+        segments.add(new Schedule.Segment(lastActor, counts[lastActor]));
+      }
+      counts[actor]++;
+      lastActor = actor;
+    }
+    return new Schedule(
+        Schedule.Mode.SUSPECT,
+        List.copyOf(segments),
+        IntStream.concat(IntStream.of(lastActor), IntStream.range(0, actorCount))
+            .distinct()
+            .boxed()
+            .toList());
+  }
+}
