@@ -62,7 +62,10 @@ final class DatabaseServer {
     for (Component component : flow.variant().components()) {
       if (component instanceof Component.Table table) {
         statements.add(
-            engine.formatCreateTable(flow.namespace() + "_" + table.name(), table.columns()));
+            engine.formatCreateTable(flow.namespace() + "_" + table.name(), table.columns())
+                + (table.transactional() || engine == SqlEngine.POSTGRESQL
+                    ? ""
+                    : " ENGINE=MyISAM"));
       }
     }
     return statements;

@@ -21,6 +21,13 @@ public sealed interface Component {
   /** Runs on every instance, with {@code delay} between runs. */
   record Job(Duration delay, Consumer<Shop> task) implements Component {}
 
-  /** The table {@code shop_NAME}, with a generated {@code id} before the {@code columns} (DDL). */
-  record Table(String name, String columns) implements Component {}
+  /**
+   * The table {@code shop_NAME}, with a generated {@code id} before the {@code columns} (DDL).
+   * Unless it is {@code transactional}, MySQL and MariaDB store it with MyISAM.
+   */
+  record Table(String name, String columns, boolean transactional) implements Component {
+    public Table(String name, String columns) {
+      this(name, columns, true);
+    }
+  }
 }

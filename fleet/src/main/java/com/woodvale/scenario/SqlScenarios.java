@@ -57,7 +57,7 @@ public final class SqlScenarios {
         new Scenario(
             29,
             "eviction",
-            SqlScenarios::readDuringRestock,
+            trial -> readDuringRestock(trial, false),
             create,
             serve(FRONT, "read", SqlStock::readThroughCache));
     var publish =
@@ -150,8 +150,11 @@ public final class SqlScenarios {
         total <= SqlOrders.CREDIT_LIMIT, "orders total " + total + ", above the credit limit");
   }
 
-  private static void readDuringRestock(Trial trial) {
+  static void readDuringRestock(Trial trial, boolean isCacheWarm) {
     long quantity = createStock(trial) + 100;
+    if (isCacheWarm) {
+      trial.call(FRONT, "read", trial.buildRequest());
+    }
     trial.raceCalls(
         new Call(BACK, "restock", trial.buildRequest().with("quantity", quantity)),
         new Call(FRONT, "read", trial.buildRequest()));

@@ -20,6 +20,7 @@ public final class Variants {
               CopyScenarios.defineVariants(),
               MessageScenarios.defineVariants(),
               BranchScenarios.defineVariants(),
+              SeparateCheckScenarios.defineVariants(),
               ExclusionScenarios.defineVariants(),
               StalenessScenarios.defineVariants(),
               StatisticsScenarios.defineVariants(),
@@ -35,6 +36,7 @@ public final class Variants {
   public static final List<Variant> SQL =
       Stream.of(
               SqlScenarios.defineVariants(),
+              SeparateCheckScenarios.defineSqlVariants(),
               SqlCopyScenarios.defineVariants(),
               SqlRecordScenarios.defineVariants())
           .flatMap(List::stream)

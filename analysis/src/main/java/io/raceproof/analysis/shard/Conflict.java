@@ -14,7 +14,9 @@ record Conflict(Participant earlier, Participant later, Relation relation) {
     /** No caller waited for one of them, so its timing is arbitrary. */
     DETACHED,
     /** Only their senders ordered them. They are consecutive writes. */
-    SEQUENTIAL
+    SEQUENTIAL,
+    /** Two other traces read the key before both writes, possibly as their checks. */
+    CHECKED_EARLIER
   }
 
   long getEndMicros() {

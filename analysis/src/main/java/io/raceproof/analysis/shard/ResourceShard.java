@@ -43,6 +43,7 @@ public final class ResourceShard {
   private final SiteProfiles profiles = new SiteProfiles();
   private final HotKeyCounter hotKeys = new HotKeyCounter();
   private final ConflictFinder finder;
+  private final SeparateChecks separateChecks;
   private final BoundaryTracker boundaries;
   private final WitnessSelector selector;
   private final WitnessPublisher publisher;
@@ -63,6 +64,7 @@ public final class ResourceShard {
             log,
             profiles,
             (conflict, anomaly, kind) -> selector.addConflict(conflict, anomaly, kind, 0));
+    separateChecks = new SeparateChecks(log, horizonMicros);
     finder = new ConflictFinder(log, horizonMicros, this::classifyConflict);
   }
 
@@ -190,6 +192,7 @@ public final class ResourceShard {
     }
     boundaries.observeAccess(cursor);
     finder.findConflicts(cursor);
+    separateChecks.findConflict(cursor, selector);
   }
 
   private void classifyConflict(Conflict conflict) {

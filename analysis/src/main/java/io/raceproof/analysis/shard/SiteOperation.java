@@ -13,7 +13,9 @@ final class SiteOperation {
   private static final int EXAMPLE_PERIOD_SHIFT = 20;
 
   /** The size of an instance and its {@link AccessSite}. */
-  private static final int INSTANCE_BYTES = 120;
+  private static final int INSTANCE_BYTES = 128;
+
+  private static final int MAX_SAMPLE_COUNT = 128;
 
   final long id;
   final AccessSite site;
@@ -34,6 +36,8 @@ final class SiteOperation {
   private boolean charged;
   private long examplePathId;
   private int examplePeriod;
+  private int samplePeriod;
+  private int sampleCount;
 
   SiteOperation(AccessSite site, AccessType type, SiteProfile profile) {
     this.site = site;
@@ -68,6 +72,16 @@ final class SiteOperation {
 
   boolean isDetached() {
     return (taskDigest & 1) != 0;
+  }
+
+  /** Admits a limited number of accesses in each period to a search that is too costly for all. */
+  boolean trySample(long endMicros) {
+    int period = (int) (endMicros >> EXAMPLE_PERIOD_SHIFT);
+    if (period > samplePeriod) {
+      samplePeriod = period;
+      sampleCount = 0;
+    }
+    return sampleCount++ < MAX_SAMPLE_COUNT;
   }
 
   /** Records a trace whose path on its key started with this operation. */

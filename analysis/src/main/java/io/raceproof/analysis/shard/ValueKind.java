@@ -28,6 +28,10 @@ enum ValueKind {
   static ValueKind of(Conflict conflict) {
     AccessRecord seedRead = conflict.findSeedRead();
     ValueSummary seed = seedRead == null ? conflict.earlier().access().before() : seedRead.before();
+    return of(seed, getDelta(conflict.earlier()), getDelta(conflict.later()));
+  }
+
+  static ValueKind of(ValueSummary seed, long earlierDelta, long laterDelta) {
     if (!seed.hasNumber()) {
       return seed.kind() == ValueSummary.Kind.ABSENT ? ABSENT : OTHER;
     }
@@ -35,8 +39,7 @@ enum ValueKind {
     if (number <= 0) {
       return number == 0 ? ZERO : NEGATIVE;
     }
-    long earlierDelta = getDelta(conflict.earlier());
-    long laterDelta = getDelta(conflict.later());
+
     return number + Math.min(earlierDelta, laterDelta) >= 0
             && number + earlierDelta + laterDelta < 0
         ? LAST_UNITS

@@ -122,6 +122,10 @@ final class WitnessPublisher {
             .distinct()
             .limit(MAX_RELATED_TRACE_COUNT)
             .toList();
+    List<Long> checkTraceIds =
+        conflict.relation() == Conflict.Relation.CHECKED_EARLIER
+            ? new SeparateChecks(log, horizonMicros).listCheckTraceIds(conflict.earlier())
+            : List.of();
     return new Witness(
         selection.signature,
         selection.classId,
@@ -129,7 +133,7 @@ final class WitnessPublisher {
         conflict.later().access().keyHash(),
         first,
         second,
-        relatedTraceIds,
+        Stream.concat(relatedTraceIds.stream(), checkTraceIds.stream()).distinct().toList(),
         conflict.getStartMicros(),
         conflict.getEndMicros(),
         Stream.ofNullable(history.findMissingEvidence()).toList());

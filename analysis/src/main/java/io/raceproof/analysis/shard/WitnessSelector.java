@@ -1,6 +1,7 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ final class WitnessSelector {
   static final int MAX_CLASS_COUNT = 48;
 
   private static final long INTERVAL_MICROS = 1_000_000;
+  private static final long SAFE_MARGIN_MICROS = 20_000;
+  private static final long MARGIN_WEIGHT = 100;
   private static final long IDLE_MICROS = 60_000_000;
 
   private record ClassKey(Signature signature, long classId, Anomaly anomaly) {
@@ -110,14 +113,21 @@ final class WitnessSelector {
   }
 
   /**
-   * Ranks the conflicts of one class. A short one has the fewest intervening writers and windows.
-   * One whose later trace started during the earlier access may have been caused by it, and one
-   * with an unanswered command cannot be compared with its replay.
+   * Ranks the conflicts of one class. A short one has the fewest intervening writers and windows,
+   * but clock uncertainty can hide the order of events that are too close. One whose later trace
+   * started during the earlier access may have been caused by it, and one with an unanswered
+   * command cannot be compared with its replay.
    */
   private static long estimateCost(Conflict conflict) {
     long cost = conflict.getEndMicros() - conflict.getStartMicros();
-    if (conflict.later().getPosition().traceStartMicros()
-        >= conflict.earlier().getPosition().startMicros() - Anomalies.MAX_CLOCK_ERROR_MICROS) {
+    Position earlier = conflict.earlier().getPosition();
+    Position later = conflict.later().getPosition();
+    long marginMicros =
+        Math.min(
+            Math.abs(earlier.startMicros() - later.traceStartMicros()),
+            later.startMicros() - earlier.endMicros());
+    cost += MARGIN_WEIGHT * Math.max(0, SAFE_MARGIN_MICROS - Math.max(0, marginMicros));
+    if (later.traceStartMicros() >= earlier.startMicros() - Anomalies.MAX_CLOCK_ERROR_MICROS) {
       cost += IDLE_MICROS;
     }
     if (conflict.earlier().access().indeterminate() || conflict.later().access().indeterminate()) {

@@ -23,6 +23,7 @@ final class AccessHistory {
 
   final List<AccessRecord> accesses = new ArrayList<>();
   final List<Witness> witnesses = new ArrayList<>();
+  final List<Witness> countedWitnesses = new ArrayList<>();
   final ResourceShard shard;
   long occurrenceCount;
   private long traceCount;
@@ -34,6 +35,9 @@ final class AccessHistory {
             (witness, count) -> {
               witnesses.add(witness);
               occurrenceCount += count;
+              if (count > 0) {
+                countedWitnesses.add(witness);
+              }
             });
   }
 

@@ -92,7 +92,10 @@ class PruningTest {
 
     Function<Witness, PairClass> toClass =
         witness -> new PairClass(variants.get(witness.first()), variants.get(witness.second()));
-    assertThat(witnesses.stream().map(toClass).collect(Collectors.toSet()))
+    assertThat(witnesses.stream().map(toClass).filter(pair -> !expectedClasses.contains(pair)))
+        .as("writes after separate checks")
+        .allMatch(pair -> pair.earlier().site().siteId() == pair.later().site().siteId());
+    assertThat(history.countedWitnesses.stream().map(toClass).collect(Collectors.toSet()))
         .isNotEmpty()
         .isEqualTo(expectedClasses);
     assertThat(

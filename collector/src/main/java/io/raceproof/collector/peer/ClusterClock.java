@@ -39,7 +39,7 @@ public final class ClusterClock implements Scheduler {
   private final Map<Long, Peer> peers = new HashMap<>();
   private long joinedMicros;
   private long offsetMicros;
-  private long leadMicros;
+
   private long spreadMicros;
   private boolean agreed;
 
@@ -73,7 +73,10 @@ public final class ClusterClock implements Scheduler {
     return agreed;
   }
 
-  /** Returns how far any collector's time can be ahead of any other's. */
+  /**
+   * Returns twice the bound on this clock's distance from the collectors' median. Two collectors
+   * differ by at most the mean of their spreads, and a slow peer widens only its own.
+   */
   public long getSpreadMicros() {
     return spreadMicros;
   }
@@ -83,7 +86,6 @@ public final class ClusterClock implements Scheduler {
     return new ClockReading(
         offsetMicros,
         measureSystemOffset(),
-        leadMicros,
         receiver == null ? ClockReading.UNKNOWN_TRANSIT : receiver.transitMicros,
         getMonotonicMicros());
   }
@@ -134,14 +136,11 @@ public final class ClusterClock implements Scheduler {
                     .maxMicros)
             .clampOffset(offsetMicros, HybridClock.MAX_DRAG_MICROS);
 
-    leadMicros =
-        measured.stream()
-            .mapToLong(peer -> offsetMicros + peer.transitMicros - peer.reading.offsetMicros())
-            .reduce(0, Math::max);
+    OffsetRange other = near ? upper : lower;
     spreadMicros =
-        measured.stream()
-            .mapToLong(peer -> peer.reading.leadMicros())
-            .reduce(leadMicros, Math::max);
+        Math.max(
+            2 * offsetMicros - other.minMicros - upper.minMicros,
+            other.maxMicros + upper.maxMicros - 2 * offsetMicros);
     joinedMicros = collectorCount == 0 ? now : joinedMicros;
     agreed |=
         now - joinedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS

@@ -188,7 +188,7 @@ public final class PeerCodec {
     PeerMessage.ClockReading clock = progress.clock();
     writer.writeLong(clock.offsetMicros());
     writer.writeLong(clock.systemOffsetMicros());
-    writer.writeVarLong(clock.leadMicros());
+
     writer.writeLong(clock.transitMicros());
     writer.writeLong(clock.sentMicros());
   }
@@ -206,10 +206,6 @@ public final class PeerCodec {
         new PeerMessage.Load(
             reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()),
         new PeerMessage.ClockReading(
-            reader.readLong(),
-            reader.readLong(),
-            reader.readVarLong(),
-            reader.readLong(),
-            reader.readLong()));
+            reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong()));
   }
 }

@@ -89,16 +89,12 @@ public sealed interface PeerMessage {
    *
    * @param offsetMicros its cluster time minus its monotonic time
    * @param systemOffsetMicros its system time minus its monotonic time
-   * @param leadMicros how far its cluster time can be ahead of any other collector's
    * @param transitMicros the least recent receive time minus send time of the receiver's readings
    * @param sentMicros its monotonic time
    */
   record ClockReading(
-      long offsetMicros,
-      long systemOffsetMicros,
-      long leadMicros,
-      long transitMicros,
-      long sentMicros) {
+      long offsetMicros, long systemOffsetMicros, long transitMicros, long sentMicros) {
+
     static final long UNKNOWN_TRANSIT = Long.MAX_VALUE;
   }
 

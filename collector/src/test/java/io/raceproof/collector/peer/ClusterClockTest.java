@@ -30,11 +30,27 @@ class ClusterClockTest {
     runTicks(10, LATENCY_MICROS);
 
     assertThat(measureSpread()).isLessThanOrEqualTo(2 * LATENCY_MICROS);
-    assertThat(hosts)
+    for (Host host : hosts) {
+      assertThat(host.clock.getSpreadMicros()).isLessThanOrEqualTo(4 * LATENCY_MICROS);
+      for (Host other : hosts) {
+        assertThat(measureEmitterUncertainty(host) + measureEmitterUncertainty(other))
+            .isGreaterThanOrEqualTo(host.measureError() - other.measureError());
+      }
+    }
+  }
+
+  @Test
+  void slowPeerWidensOnlyItsOwnSpread() {
+    addHosts(0, 0, 0);
+    runTicks(5, LATENCY_MICROS);
+    addHosts(30_000);
+    runTicks(3, 50_000);
+
+    assertThat(hosts.subList(0, 3))
         .allSatisfy(
-            host ->
-                assertThat(host.clock.getSpreadMicros())
-                    .isBetween(measureSpread(), 3 * LATENCY_MICROS));
+            host -> assertThat(host.clock.getSpreadMicros()).isLessThan(3 * LATENCY_MICROS));
+    assertThat(measureEmitterUncertainty(hosts.get(0)) + measureEmitterUncertainty(hosts.get(3)))
+        .isGreaterThanOrEqualTo(measureSpread());
   }
 
   @Test
@@ -46,7 +62,7 @@ class ClusterClockTest {
 
     assertThat(hosts).extracting(Host::measureError).containsOnly(0L);
     // The allowance for drift is 100 ppm of the 2.1 s since the previous reading.
-    assertThat(hosts.get(0).clock.getSpreadMicros()).isEqualTo(LATENCY_MICROS + 210);
+    assertThat(hosts.get(0).clock.getSpreadMicros()).isEqualTo(2 * (LATENCY_MICROS + 210));
   }
 
   @ParameterizedTest

@@ -29,7 +29,7 @@ public sealed interface Frame {
   /** Asks for the collector's time. It needs no preceding {@link Hello}. */
   record ClockProbe(long sentLocalMicros) implements Frame {}
 
-  /** {@code spreadMicros} bounds the difference between the clocks of any two collectors. */
+  /** {@code spreadMicros} is twice the bound on the collector's distance from cluster time. */
   record ClockReply(long sentLocalMicros, long collectorMicros, long spreadMicros)
       implements Frame {}
 

@@ -50,6 +50,14 @@ public final class Commutativity {
             || first == AccessType.INCREMENT);
   }
 
+  public static boolean commute(Event first, Event second) {
+    return !Events.hasAccessPair(
+        first,
+        second,
+        (access, other) ->
+            access.resource().overlaps(other.resource()) && !commute(access.type(), other.type()));
+  }
+
   private static boolean writesBlindly(Access access) {
     return !access.type().isRead();
   }

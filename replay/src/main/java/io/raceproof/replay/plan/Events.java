@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,11 @@ public final class Events {
 
   public static boolean isDelivery(Event event) {
     return event.kind() == EventKind.ENTRY && !event.messages().isEmpty();
+  }
+
+  /** Whether {@code event} is an HTTP request with its response. */
+  public static boolean isHttpExchange(Event event) {
+    return event.operation().protocol() == Protocol.HTTP && !event.operation().response().isEmpty();
   }
 
   public static boolean isPublish(Event event) {

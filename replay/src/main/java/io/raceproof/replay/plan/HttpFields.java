@@ -5,11 +5,18 @@ import io.raceproof.payload.Documents;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Flattens HTTP messages to their scalar values, each under the name of its location. */
 public final class HttpFields {
@@ -27,6 +34,50 @@ public final class HttpFields {
     return parseFields(
         HttpHeader.findValue(response.headers(), "location").orElse(""),
         HttpBodies.decodeBody(response));
+  }
+
+  /**
+   * Sets the field {@code name} of a request. It tries each occurrence of the old value, so it
+   * needs no encoder, and fails only if that value is escaped or compressed.
+   */
+  static Optional<Event> replaceField(Event event, String name, String value) {
+    Map<String, String> expected = parseRequest(event);
+    String oldValue = Objects.requireNonNull(expected.put(name, value));
+    Operation operation = event.operation();
+    RecordedRequest request = RecordedRequest.decode(operation.request());
+    String text =
+        request.uri()
+            + "\n"
+            + new String(request.body().content().unwrap(), StandardCharsets.ISO_8859_1);
+    return Stream.concat(
+            Stream.of(text),
+            Pattern.compile(oldValue, Pattern.LITERAL)
+                .matcher(text)
+                .results()
+                .map(
+                    match ->
+                        text.substring(0, match.start()) + value + text.substring(match.end())))
+        .map(replaced -> replaced.split("\n", 2))
+        .map(
+            parts ->
+                new RecordedRequest(
+                    request.method(),
+                    parts[0],
+                    request.headers(),
+                    new HttpBody(
+                        request.body().capture(),
+                        Bytes.wrap(parts[1].getBytes(StandardCharsets.ISO_8859_1)))))
+        .map(
+            replaced ->
+                event.withOperation(
+                    new Operation(
+                        operation.protocol(),
+                        operation.target(),
+                        replaced.encode(),
+                        operation.response(),
+                        operation.completion())))
+        .filter(replaced -> parseRequest(replaced).equals(expected))
+        .findFirst();
   }
 
   private static Map<String, String> parseFields(String uri, Bytes body) {

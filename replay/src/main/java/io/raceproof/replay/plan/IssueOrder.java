@@ -19,14 +19,32 @@ import java.util.stream.Stream;
 record IssueOrder(Recording recording) {
   /** {@code first} and {@code second} are the conflicting events. */
   List<Integer> listActors(ActorSet actors, Event first, Event second) {
+    if (actors.size() != 2) {
+      return List.of();
+    }
     if (actors instanceof ActorSet.Branches branches) {
       boolean firstInBranch = first.getPath().isInside(branches.branch());
       return orderBranches(
           branches.branch(), firstInBranch ? first : second, firstInBranch ? second : first);
     }
-    return actors.size() == 2 && isIssuedBefore(actors.roots().get(0), actors.roots().get(1))
+    boolean ownTraces =
+        Stream.of(first, second)
+            .allMatch(
+                event -> recording.findRoot(event).filter(actors.roots()::contains).isPresent());
+    return ownTraces
+            && !(isAwaited(first) && isAwaited(second))
+            && isIssuedBefore(actors.roots().get(0), actors.roots().get(1))
         ? List.of(0, 1)
         : List.of();
+  }
+
+  /** Whether the client got its response only after {@code event}. */
+  private boolean isAwaited(Event event) {
+    return !event.task().detached()
+        && recording
+            .findRoot(event)
+            .filter(root -> Events.isHttpExchange(root) && !endsBefore(root, event))
+            .isPresent();
   }
 
   /**
@@ -107,8 +125,8 @@ record IssueOrder(Recording recording) {
           && Events.isCertainlyBefore(
               earlier.position().startMicros(), earlier, later.position().startMicros(), later);
     }
-    Event answered = earlierPublish.flatMap(this::findRoot).orElse(earlier);
-    Event next = laterPublish.flatMap(this::findRoot).orElse(later);
+    Event answered = earlierPublish.flatMap(recording::findRoot).orElse(earlier);
+    Event next = laterPublish.flatMap(recording::findRoot).orElse(later);
     return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
         && answered.position().endMicros() <= next.position().startMicros()
         && (Events.isCertainlyBefore(
@@ -116,9 +134,5 @@ record IssueOrder(Recording recording) {
             || earlierPublish.isPresent()
             || laterPublish.isPresent()
             || !recording.followsByValues(answered, next));
-  }
-
-  private Optional<Event> findRoot(Event event) {
-    return recording.getTrace(event.position().traceId()).findRootEntry();
   }
 }

@@ -41,7 +41,7 @@ public final class OutsideOrder {
         }
       }
     }
-    List<Event> roots = plan.actors().roots().stream().sorted(Events.BY_START).toList();
+    List<Event> roots = plan.actors().listEntries().stream().sorted(Events.BY_START).toList();
     for (int laterIndex = 1; laterIndex < roots.size(); laterIndex++) {
       for (Event earlier : roots.subList(0, laterIndex)) {
         removeOpposingEdges(earlier, roots.get(laterIndex));
@@ -122,7 +122,7 @@ public final class OutsideOrder {
       boolean reply =
           (isOutsideCall(input) || discoversContestedKey(input, received))
               && input.operation().completion() == Completion.REPLIED;
-      if (!reply && !plan.actors().roots().contains(input)) {
+      if (!reply && !plan.actors().listEntries().contains(input)) {
         continue;
       }
       Event cause = reply ? input : findOutsideCause(input);
@@ -157,11 +157,16 @@ public final class OutsideOrder {
 
   /**
    * Clock uncertainty can leave edges in both directions, and a schedule must then break one. The
-   * direction that stays is the one in which a client may have waited for a response, or else that
-   * of the values read, or else that of the clocks.
+   * direction that stays is the issue order, or else the one in which a client may have waited for
+   * a response, or else that of the values read, or else that of the clocks.
    */
   private void removeOpposingEdges(Event earlier, Event later) {
     if (!mayFollowOutput(earlier, later) || !mayFollowOutput(later, earlier)) {
+      return;
+    }
+    if (!plan.issueOrder().isEmpty()) {
+      List<Event> issued = plan.issueOrder().stream().map(plan.actors().roots()::get).toList();
+      removeUncertainEdges(issued.get(1), issued.get(0));
       return;
     }
     boolean reversed =

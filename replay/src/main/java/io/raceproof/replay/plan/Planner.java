@@ -1,7 +1,5 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.analysis.trace.TraceOrder;
-import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Access;
@@ -11,6 +9,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Derives the actors of a replay, and their issue order, from a witness's traces. */
@@ -49,35 +47,41 @@ public final class Planner {
     if (first.position().traceId() != second.position().traceId()) {
       return Optional.of(createPlan(new ActorSet.Traces(listRoots())));
     }
-    List<Label> labels =
-        Stream.of(first, second)
-            .map(event -> event.position().label())
-            .sorted(Comparator.comparing(Label::path))
-            .toList();
-    Label earlier = labels.get(0);
-    Label later = labels.get(1);
-    if (earlier.equals(later)
-        || new TraceOrder(recording.getTrace(first.position().traceId()))
-            .precedes(earlier, later)) {
-      return Optional.empty();
-    }
-    int divergenceDepth =
-        (int)
-            IntStream.range(0, earlier.path().depth())
-                .takeWhile(depth -> later.path().isInside(earlier.path().getPrefix(depth)))
-                .count();
-    int branchDepth = later.findUnjoinedBranch(earlier.path()).map(StepPath::depth).orElse(0);
+    return findBranches().map(branches -> createPlan(branches.createActors(getRoot(first), false)));
+  }
+
+  /** Plans the pair with the earlier requests of their workflows, if there are any. */
+  public Optional<ReplayPlan> planWorkflows() {
+    return new Workflows(recording, getContested())
+        .findActors(getRoot(first), getRoot(second))
+        .map(this::createPlan);
+  }
+
+  private Optional<ParallelBranches> findBranches() {
+    List<Event> events =
+        Stream.of(first, second).sorted(Comparator.comparing(Event::getPath)).toList();
     return Optional.of(
-        createPlan(
-            new ActorSet.Branches(
-                getRoot(first), earlier.path().getPrefix(Math.max(divergenceDepth, branchDepth)))));
+            new ParallelBranches(
+                recording.getTrace(first.position().traceId()),
+                witness,
+                events.get(0),
+                events.get(1)))
+        .filter(ParallelBranches::isConcurrent);
   }
 
   /**
-   * Plans the pair with each related trace that wrote the contested key while both were running.
+   * Plans the pair with each related trace that wrote the contested key while both were running, or
+   * with the parallel branches that overlapped it.
    */
-  public List<ReplayPlan> planTriples() {
+  public List<ReplayPlan> planFurtherActors() {
     if (first.position().traceId() == second.position().traceId()) {
+      return findBranches().stream()
+          .map(branches -> branches.createActors(getRoot(first), true))
+          .filter(actors -> actors.size() > 2)
+          .map(this::createPlan)
+          .toList();
+    }
+    if (witness.anomaly() == Anomaly.NONE) {
       return List.of();
     }
     List<Event> roots = listRoots();
@@ -134,24 +138,35 @@ public final class Planner {
             assignedTraceIds);
       }
     }
+    for (FollowUp followUp : actors.followUps()) {
+      List<Event> events = eventsByActor.get(actors.roots().indexOf(followUp.predecessor()));
+      recording
+          .getTrace(followUp.entry().position().traceId())
+          .events()
+          .forEach(event -> addWithDeliveries(event, events, assignedTraceIds));
+    }
     LiveSet liveSet = new LiveSet(recording, eventsByActor, declarations, inCatalog);
-    liveSet.addRequired(List.of(first, second));
+    liveSet.addRequired(
+        Stream.concat(Stream.of(first, second), actors.followUps().stream().map(FollowUp::creation))
+            .toList());
 
-    Resource contested =
-        first.accesses().stream()
-            .map(Access::resource)
-            .min(Comparator.comparing(resource -> resource.hashKey() != witness.keyHash()))
-            .orElseThrow()
-            .withoutField();
     return new ReplayPlan(
         recording,
         declarations,
-        contested,
+        getContested(),
         actors,
         eventsByActor,
         liveSet,
         new ArgumentNoise(),
         new IssueOrder(recording).listActors(actors, first, second));
+  }
+
+  private Resource getContested() {
+    return first.accesses().stream()
+        .map(Access::resource)
+        .min(Comparator.comparing(resource -> resource.hashKey() != witness.keyHash()))
+        .orElseThrow()
+        .withoutField();
   }
 
   private void addWithDeliveries(Event event, List<Event> events, Set<Long> assignedTraceIds) {

@@ -66,6 +66,10 @@ public final class Recording {
     return Optional.ofNullable(eventsById.get(id));
   }
 
+  public Optional<Event> findRoot(Event event) {
+    return getTrace(event.position().traceId()).findRootEntry();
+  }
+
   public Optional<Event> findCalleeEntry(Event call) {
     return findEvent(new EventId(call.position().traceId(), call.getPath().appendStep(0)));
   }

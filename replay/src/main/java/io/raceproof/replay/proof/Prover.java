@@ -19,9 +19,9 @@ import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -29,6 +29,19 @@ import java.util.Set;
  * thread-safe.
  */
 public final class Prover {
+  private static final Verdict ORDERED =
+      new Verdict.Ordered("A causal chain separates the accesses");
+  private static final Verdict COMMUTING = new Verdict.Refuted("The accesses commute");
+
+  /** Of the verdicts on a witness's plans, the first in this list counts. */
+  private static final List<Class<? extends Verdict>> VERDICT_PRECEDENCE =
+      List.of(
+          Verdict.Confirmed.class,
+          Verdict.Inconclusive.class,
+          Verdict.Benign.class,
+          Verdict.Refuted.class,
+          Verdict.Ordered.class);
+
   private final Testbed testbed;
   private final StoreSet stores;
   private final Declarations declarations;
@@ -57,7 +70,7 @@ public final class Prover {
     if (!candidate.missingEvidence().isEmpty()) {
       return new Verdict.Inconclusive("The candidate is incomplete", "wait for a later occurrence");
     }
-    return prove(candidate, true, candidate.witness().anomaly() != Anomaly.NONE);
+    return prove(candidate, true, true);
   }
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
@@ -76,37 +89,47 @@ public final class Prover {
   private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
     try {
       Planner planner = new Planner(candidate, declarations, testbed::canStartService);
-      Optional<ReplayPlan> pair = planner.planPair();
-      if (pair.isEmpty() || isOrderedFromOutside(pair.get())) {
-        return new Verdict.Ordered("A causal chain separates the accesses");
+      Verdict verdict =
+          planner.planPair().map(pair -> provePlan(candidate, pair, recordedBuild)).orElse(ORDERED);
+      List<ReplayPlan> widerPlans = new ArrayList<>(planner.planWorkflows().stream().toList());
+      if (withThirdActor && !(verdict instanceof Verdict.Ordered) && !verdict.equals(COMMUTING)) {
+        widerPlans.addAll(planner.planFurtherActors());
       }
-      if (recordedBuild
-          && Commutativity.commuteOn(
-              pair.get().contested(),
-              pair.get().eventsByActor().get(0),
-              pair.get().eventsByActor().get(1))) {
-        return new Verdict.Refuted("The accesses commute");
-      }
-      Exploration.Options options =
-          new Exploration.Options(
-              candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Map.of());
-      if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
-        // An anomaly is often a harm, whose proof would wait for a second start.
-        testbed.preferFreshProcesses(pair.get().liveSet().getOrigins());
-      }
-      Verdict verdict = explorePlan(pair.get(), options);
-      for (ReplayPlan triple :
-          withThirdActor && !(verdict instanceof Verdict.Confirmed)
-              ? planner.planTriples()
-              : List.<ReplayPlan>of()) {
-        if (explorePlan(triple, options) instanceof Verdict.Confirmed confirmed) {
-          return confirmed;
+      for (ReplayPlan plan : widerPlans) {
+        if (!(verdict instanceof Verdict.Confirmed)) {
+          Verdict wider = provePlan(candidate, plan, recordedBuild);
+          verdict =
+              VERDICT_PRECEDENCE.indexOf(wider.getClass())
+                      < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
+                  ? wider
+                  : verdict;
         }
       }
       return verdict;
     } catch (SandboxException e) {
       return e.toVerdict();
     }
+  }
+
+  private Verdict provePlan(Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
+    if (plan.actors().size() == 2) {
+      if (isOrderedFromOutside(plan)) {
+        return ORDERED;
+      }
+      if (recordedBuild
+          && Commutativity.commuteOn(
+              plan.contested(), plan.eventsByActor().get(0), plan.eventsByActor().get(1))) {
+        return COMMUTING;
+      }
+    }
+    if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
+      // An anomaly is often a harm, whose proof would wait for a second start.
+      testbed.preferFreshProcesses(plan.liveSet().getOrigins());
+    }
+    return explorePlan(
+        plan,
+        new Exploration.Options(
+            candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Map.of()));
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {

@@ -3,8 +3,11 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.Commutativity;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -29,6 +32,45 @@ public final class Counterparts {
 
   public Optional<Event> findRecorded(String stepKey) {
     return Optional.ofNullable(eventsByKey.get(stepKey));
+  }
+
+  /**
+   * Whether recorded times, or else the values that were read, show each conflict of {@code steps}
+   * in their order.
+   */
+  boolean isRecordedOrder(List<RunStep> steps) {
+    for (int index = 0; index < steps.size(); index++) {
+      RunStep later = steps.get(index);
+      for (RunStep earlier : steps.subList(0, index)) {
+        if (earlier.actorIndex() != later.actorIndex()
+            && !Commutativity.commute(earlier.event(), later.event())
+            && !isRecordedBefore(earlier, later)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isRecordedBefore(RunStep earlier, RunStep later) {
+    Event first = eventsByKey.get(earlier.stepKey());
+    Event second = eventsByKey.get(later.stepKey());
+    return first != null
+        && second != null
+        && !endsBeforeStart(second, first)
+        && (endsBeforeStart(first, second)
+            || repeatsRead(earlier.event(), first)
+            || repeatsRead(later.event(), second));
+  }
+
+  private static boolean endsBeforeStart(Event first, Event second) {
+    return Events.isCertainlyBefore(
+        first.position().endMicros(), first, second.position().startMicros(), second);
+  }
+
+  private static boolean repeatsRead(Event replayed, Event recorded) {
+    return !Events.isWrite(replayed)
+        && replayed.operation().response().equals(recorded.operation().response());
   }
 
   public String getStepKey(Event recorded) {

@@ -11,6 +11,8 @@ record Move(int actor, Readiness readiness, Action action) {
     BUSY_WAITING,
     /** A sleep, which ends once its actor has nothing else to do. */
     SLEEPING,
+    /** A command of a parallel branch that runs after the actors. */
+    DEFERRED,
     /** A retry that cannot succeed before another actor moves, or a poll of an empty queue. */
     FUTILE,
     /** Held back only by an order that clock uncertainty leaves possible. */

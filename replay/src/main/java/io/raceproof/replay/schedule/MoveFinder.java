@@ -10,10 +10,8 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +30,7 @@ final class MoveFinder {
   private final Schedule schedule;
   private final RunLog log;
   private final Deliveries deliveries;
-  private final Map<Integer, Event> unstartedRoots = new LinkedHashMap<>();
+  private final EntryMoves entries;
   private final RecordedTimeouts timeouts;
   private final OutsideOrderCheck order;
   private final CallMoves calls;
@@ -51,6 +49,7 @@ final class MoveFinder {
     deliveries = new Deliveries(context, log, schedule.actorOrder());
     timeouts = new RecordedTimeouts(context, log);
     order = new OutsideOrderCheck(context, schedule, log, deliveries);
+    entries = new EntryMoves(order);
     calls = new CallMoves(order, this::collectEvents);
     for (int rootIndex = 0; rootIndex < plan.actors().roots().size(); rootIndex++) {
       int actor = plan.actors().getRootActor(rootIndex);
@@ -61,7 +60,7 @@ final class MoveFinder {
       if (Events.isDelivery(root)) {
         deliveries.addRecorded(actor, root);
       } else {
-        unstartedRoots.put(actor, root);
+        entries.addRoot(actor, root);
       }
     }
   }
@@ -76,7 +75,7 @@ final class MoveFinder {
               + " in the sandbox",
           "run raceproof doctor: the request waits for something that is not watched");
     }
-    if (orderAmbiguous) {
+    if (orderAmbiguous && !order.repeatsProduction()) {
       return new Verdict.Inconclusive(
           "Clock uncertainty leaves each request possibly waiting for the other",
           "wait for a later occurrence");
@@ -110,20 +109,12 @@ final class MoveFinder {
             .sorted(
                 Comparator.comparing(this::accessesContestedKey).thenComparing(MoveFinder::getPath))
             .toList();
-    List<Move> moves = new ArrayList<>();
-    unstartedRoots.forEach(
-        (actor, root) ->
-            moves.add(
-                new Move(
-                    actor,
-                    order.getReadiness(root),
-                    () -> {
-                      unstartedRoots.remove(actor);
-                      testbed.injectEntry(root);
-                    })));
+    List<Move> moves = entries.listMoves();
     for (Gate gate : gates) {
       if (gate instanceof Gate.Command command && isActive(log.findActor(command.event()))) {
         Event event = command.event();
+        Move.Readiness ready =
+            log.isDeferred(event) ? Move.Readiness.DEFERRED : Move.Readiness.READY;
         boolean futile =
             (log.isSpinning(event) && !timeouts.isAbandonedLockAttempt(event))
                 || !context.stores().getStore(event.operation()).canProceed(event.operation());
@@ -135,7 +126,7 @@ final class MoveFinder {
                     .findRecorded(log.peekKey(event))
                     .map(order::getReadiness)
                     .filter(readiness -> readiness != Move.Readiness.READY)
-                    .orElse(futile ? Move.Readiness.FUTILE : Move.Readiness.READY),
+                    .orElse(futile ? Move.Readiness.FUTILE : ready),
                 () -> releaseCommand(command)));
       } else if (gate instanceof Gate.Call call && isActive(log.findActor(call.event()))) {
         moves.add(calls.createMove(call));
@@ -147,9 +138,14 @@ final class MoveFinder {
     }
     moves.addAll(deliveries.listMoves(gates, order::getReadiness));
     removeBusyWaits(moves);
-    if (moves.size() == (schedule.mode() == Schedule.Mode.SUSPECT ? 0 : unstartedRoots.size())) {
+    boolean suspect = schedule.mode() == Schedule.Mode.SUSPECT;
+    if (suspect
+        ? moves.stream().allMatch(move -> move.readiness() == Move.Readiness.ORDERED)
+        : moves.size() == entries.countUnstartedRoots()) {
       timeouts
-          .findStalledWait(gates)
+          .findStalledWait(
+              gates,
+              timer -> moves.stream().noneMatch(move -> move.actor() == log.findActor(timer)))
           .ifPresent(
               timer ->
                   moves.add(
@@ -182,10 +178,11 @@ final class MoveFinder {
             .filter(move -> move.readiness().compareTo(Move.Readiness.FUTILE) >= 0)
             .map(Move::actor)
             .collect(Collectors.toSet());
+    boolean deferred = moves.stream().anyMatch(move -> move.readiness() == Move.Readiness.DEFERRED);
     moves.removeIf(
         move ->
             move.readiness() == Move.Readiness.BUSY_WAITING
-                && waitingActors.contains(move.actor()));
+                && (deferred || waitingActors.contains(move.actor())));
   }
 
   /** A request whose branches are the actors can only answer if all of them run. */
@@ -198,7 +195,8 @@ final class MoveFinder {
                     || schedule.actorOrder().contains(plan.actors().getRootActor(index)))
         .mapToObj(roots::get)
         .filter(log::isUnanswered)
-        .findFirst();
+        .findFirst()
+        .or(() -> entries.getStartedFollowUps().stream().filter(log::isUnanswered).findFirst());
   }
 
   private boolean isActive(int actor) {

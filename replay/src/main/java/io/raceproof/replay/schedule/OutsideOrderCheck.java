@@ -32,6 +32,14 @@ record OutsideOrderCheck(RunContext context, Schedule schedule, RunLog log, Deli
             > 1;
   }
 
+  /**
+   * Whether production is known to have ordered every conflict as this run did. Such a run is
+   * feasible, whatever the clocks leave in doubt.
+   */
+  boolean repeatsProduction() {
+    return context.counterparts().isRecordedOrder(log.getCompletedSteps());
+  }
+
   /** A call has gone out as soon as it waits at its gate. */
   private boolean hasGoneOut(Event output) {
     String stepKey = context.counterparts().getStepKey(output);

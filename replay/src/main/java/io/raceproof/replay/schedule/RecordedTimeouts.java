@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Lets keys and waits expire in one run only where they did in production. Not thread-safe. */
@@ -55,12 +56,12 @@ final class RecordedTimeouts {
    * Finds a timed wait of an unanswered request. If nothing else can move, it can only end by
    * expiring.
    */
-  Optional<Gate.Timer> findStalledWait(List<Gate> gates) {
+  Optional<Gate.Timer> findStalledWait(List<Gate> gates, Predicate<Gate.Timer> isStalled) {
     if (!(context.plan().actors() instanceof ActorSet.Traces actors)) {
       return Optional.empty();
     }
     List<Long> unansweredTraceIds =
-        actors.roots().stream()
+        actors.listEntries().stream()
             .filter(log::isUnanswered)
             .map(root -> root.position().traceId())
             .toList();
@@ -68,6 +69,7 @@ final class RecordedTimeouts {
         .filter(Gate.Timer.class::isInstance)
         .map(Gate.Timer.class::cast)
         .filter(timer -> unansweredTraceIds.contains(timer.traceId()))
+        .filter(isStalled)
         .min(Comparator.comparing(Gate.Timer::duration));
   }
 

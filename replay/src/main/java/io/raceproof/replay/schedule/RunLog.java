@@ -72,6 +72,10 @@ final class RunLog {
     return actorsByDeliveryTrace.getOrDefault(traceId, RunStep.SHARED_ACTOR);
   }
 
+  boolean isDeferred(Event event) {
+    return actors instanceof ActorSet.Branches branches && branches.isDeferred(event);
+  }
+
   void assignTrace(long traceId, int actor) {
     actorsByDeliveryTrace.put(traceId, actor);
   }
@@ -107,7 +111,7 @@ final class RunLog {
     int actor = findActor(event);
     boolean injected =
         event.kind() == EventKind.ENTRY
-            && actors.roots().stream().anyMatch(root -> root.getId().equals(event.getId()));
+            && actors.listEntries().stream().anyMatch(root -> root.getId().equals(event.getId()));
     RunStep step =
         released != null
             ? new RunStep(released.actorIndex(), released.stepKey(), event, released.execution())

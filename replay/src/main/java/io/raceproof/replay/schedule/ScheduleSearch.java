@@ -198,6 +198,12 @@ public final class ScheduleSearch {
         next = reversals.peek()) {
       reversals.remove();
     }
+    if (runs.stream()
+        .map(run -> run.stream().map(Footprint::actor).toList())
+        .anyMatch(
+            turns -> OperationOrder.createSchedule(turns, actorCount).equals(pendingProduction))) {
+      pendingProduction = null;
+    }
     if (pendingProduction != null
         && (next == null
             || next.preemptionCount > 1

@@ -42,7 +42,8 @@ class IssueOrderTest {
   private List<Integer> listActors(Event forked, Event other) {
     Trace built = trace.build();
     ActorSet actors =
-        new ActorSet.Branches(built.findRootEntry().orElseThrow(), forked.getPath().getPrefix(1));
+        new ActorSet.Branches(
+            built.findRootEntry().orElseThrow(), forked.getPath().getPrefix(1), List.of());
     return new IssueOrder(new Recording(List.of(built))).listActors(actors, forked, other);
   }
 }

@@ -33,7 +33,25 @@ class OutsideOrderTest {
     ReplayPlan plan =
         TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 300, 8), Declarations.NONE);
     assertThat(new OutsideOrder(plan).ordersAllConflicts(0, 1)).isTrue();
-    assertThat(plan.issueOrder()).containsExactly(0, 1);
+    assertThat(plan.issueOrder()).isEmpty();
+  }
+
+  @Test
+  void neverReplaysTwoRequestsThatDoNotOverlap() {
+    for (long gapMicros = 0; gapMicros < 20; gapMicros++) {
+      for (long durationMicros = 4; durationMicros < 20; durationMicros++) {
+        long startMicros = 104 + gapMicros;
+        ReplayPlan plan =
+            TraceBuilder.planPair(
+                new TraceBuilder(1, 100, 104).addAccess(101, AccessType.WRITE, "profile", 1),
+                new TraceBuilder(2, startMicros, startMicros + durationMicros)
+                    .addAccess(startMicros + 1, AccessType.WRITE, "profile", 2),
+                Declarations.NONE);
+
+        assertThat(plan.issueOrder()).isEmpty();
+        assertThat(new OutsideOrder(plan).rulesOutHarm()).isTrue();
+      }
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Position;
@@ -48,6 +49,28 @@ public final class TraceBuilder {
         new Position(traceId, clock.nextLabel(), startMicros, startMicros, endMicros),
         createExchange(":80", "/pay", "ok"),
         List.of());
+  }
+
+  /** Replaces the root entry's request and response. */
+  TraceBuilder setExchange(String uri, String reply) {
+    events.set(0, events.get(0).withOperation(createExchange(":80", uri, reply)));
+    return this;
+  }
+
+  /** Makes the last event the publish of a message or, if it is the root entry, its delivery. */
+  TraceBuilder setMessage(long messageId) {
+    Event last = events.remove(events.size() - 1);
+    events.add(
+        new Event(
+            last.kind(),
+            last.origin(),
+            last.site(),
+            last.position(),
+            last.task(),
+            last.operation(),
+            last.accesses(),
+            List.of(new MessageLink(messageId, 0))));
+    return this;
   }
 
   /** Adds a command on {@code key} that lasts one microsecond and reads or writes {@code value}. */

@@ -55,7 +55,7 @@ class ScheduleSearchTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "WRITE x; 3",
+        "WRITE x; 2",
         "ADD x, ADD y, ADD z, ADD x, ADD y, ADD z; 3",
         "READ x, WRITE x; 4",
         "ADD y, ADD z, READ x, ADD y, ADD z, WRITE x, ADD y, ADD z; 7",

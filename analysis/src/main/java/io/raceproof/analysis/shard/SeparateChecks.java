@@ -1,0 +1,135 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.witness.Anomaly;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds two writes at one site that follow two read-only traces at another. They may be two
+ * workflows that each check in one request and act in a later one. Only the whole traces can tell.
+ * Not thread-safe.
+ */
+final class SeparateChecks {
+  private static final int MAX_WALK_COUNT = 64;
+  private static final int MAX_SITE_CHECK_COUNT = 6;
+  private static final int MAX_CHECK_COUNT = 12;
+
+  private final AccessLog log;
+  private final long horizonMicros;
+  private final ParticipantCursor partners;
+  private final long[] checkIndexes = new long[MAX_CHECK_COUNT];
+  private int checkCount;
+
+  SeparateChecks(AccessLog log, long horizonMicros) {
+    this.log = log;
+    this.horizonMicros = horizonMicros;
+    partners = new ParticipantCursor(log);
+  }
+
+  /** Gives {@code selector} the conflict, if any, whose later write is at {@code cursor}. */
+  void findConflict(ParticipantCursor cursor, WitnessSelector selector) {
+    long index = cursor.getIndex();
+    SiteOperation operation = log.getOperation(index);
+    if (operation.type == AccessType.READ
+        || log.getLink(index, AccessLog.Link.PREVIOUS_WRITE) == AccessLog.NONE
+        || !(operation.trySample(log.getEndMicros(index)) || crossesZero(index))) {
+      return;
+    }
+    long earlierIndex = findEarlierWrite(index);
+    long checkIndex = earlierIndex == AccessLog.NONE ? AccessLog.NONE : loadChecks(earlierIndex);
+    if (checkIndex != AccessLog.NONE) {
+      Conflict conflict =
+          new Conflict(
+              partners.loadParticipant(earlierIndex),
+              cursor.toParticipant(),
+              Conflict.Relation.CHECKED_EARLIER);
+      ValueKind kind = ValueKind.of(conflict);
+      // Nothing shows yet that the writes raced, so they count as no occurrence.
+      selector.addConflict(
+          conflict,
+          Anomaly.NONE,
+          kind == ValueKind.OTHER ? ValueKind.of(log.getBefore(checkIndex), -1, -1) : kind,
+          0);
+    }
+  }
+
+  /** Returns the traces that only read the key before {@code write}, latest first. */
+  List<Long> listCheckTraceIds(Participant write) {
+    if (write.index() < log.getFirstIndex()) {
+      return List.of();
+    }
+    loadChecks(write.index());
+    return Arrays.stream(checkIndexes, 0, checkCount).mapToObj(log::getTraceId).toList();
+  }
+
+  private boolean crossesZero(long index) {
+    return log.getOperation(index).type == AccessType.INCREMENT
+        && log.getAfter(index).number() < 0
+        && log.getBefore(index).number() >= 0;
+  }
+
+  private long findEarlierWrite(long index) {
+    long earlierIndex = log.getLink(index, AccessLog.Link.PREVIOUS_WRITE);
+    long fromMicros = log.getEndMicros(index) - horizonMicros;
+    for (int count = 0;
+        count < MAX_WALK_COUNT && log.reachesTime(earlierIndex, fromMicros);
+        count++) {
+      if (log.getOperation(earlierIndex).site.siteId() == log.getOperation(index).site.siteId()
+          && log.getTraceId(earlierIndex) != log.getTraceId(index)
+          && shareField(earlierIndex, index)) {
+        return earlierIndex;
+      }
+      earlierIndex = log.getLink(earlierIndex, AccessLog.Link.PREVIOUS_WRITE);
+    }
+    return AccessLog.NONE;
+  }
+
+  /**
+   * Loads the checks before {@code writeIndex}, and returns one that shares its site with another.
+   */
+  private long loadChecks(long writeIndex) {
+    checkCount = 0;
+    long sharedIndex = AccessLog.NONE;
+    long index = log.getLink(writeIndex, AccessLog.Link.PREVIOUS_ON_KEY);
+    long fromMicros = log.getEndMicros(writeIndex) - horizonMicros;
+    for (int count = 0;
+        count < MAX_WALK_COUNT
+            && checkCount < MAX_CHECK_COUNT
+            && log.reachesTime(index, fromMicros);
+        count++) {
+      if (isCheck(index) && shareField(index, writeIndex)) {
+        int siteCheckCount = countChecks(log.getOperation(index).stepHash);
+        if (siteCheckCount < MAX_SITE_CHECK_COUNT) {
+          checkIndexes[checkCount++] = index;
+        }
+        if (siteCheckCount == 1 && sharedIndex == AccessLog.NONE) {
+          sharedIndex = index;
+        }
+      }
+      index = log.getLink(index, AccessLog.Link.PREVIOUS_ON_KEY);
+    }
+    return sharedIndex;
+  }
+
+  private int countChecks(long stepHash) {
+    int count = 0;
+    for (int offset = 0; offset < checkCount; offset++) {
+      count += log.getOperation(checkIndexes[offset]).stepHash == stepHash ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Whether the entry is its trace's last access to the key, and a read that follows no write. */
+  private boolean isCheck(long index) {
+    long previousIndex = log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE);
+    return log.getOperation(index).type == AccessType.READ
+        && log.getLink(index, AccessLog.Link.NEXT_IN_TRACE) == AccessLog.NONE
+        && (previousIndex == AccessLog.NONE || !log.isWrite(previousIndex));
+  }
+
+  private boolean shareField(long index, long otherIndex) {
+    return AccessRecord.fieldsOverlap(log.getFieldHash(index), log.getFieldHash(otherIndex));
+  }
+}

@@ -1,0 +1,159 @@
+package io.raceproof.replay.plan;
+
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Extends the two traces of a witness back to the requests that checked the contested key for them:
+ * a delivery's publisher, and the request that gave a client its id.
+ */
+record Workflows(Recording recording, Resource contested) {
+  /**
+   * One side of the witness.
+   *
+   * @param roots its root entries, from the witness's back to the one that starts the actor
+   */
+  private record Workflow(List<Event> roots, List<FollowUp> followUps) {
+    Event getStart() {
+      return roots.get(roots.size() - 1);
+    }
+  }
+
+  /** Returns nothing if that adds no request, or if both sides belong to one workflow. */
+  Optional<ActorSet> findActors(Event firstRoot, Event secondRoot) {
+    List<Event> first = listPublishers(firstRoot);
+    List<Event> second = listPublishers(secondRoot);
+    List<Workflow> workflows =
+        Stream.of(findClientWorkflow(first, second), findClientWorkflow(second, first))
+            .flatMap(Optional::stream)
+            .toList();
+    if (workflows.size() < 2) {
+      workflows = List.of(trimToCheck(first), trimToCheck(second));
+    }
+    List<Event> roots = workflows.stream().flatMap(workflow -> workflow.roots.stream()).toList();
+    if (roots.size() == 2 || Set.copyOf(roots).size() < roots.size()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ActorSet.Traces(
+            workflows.stream().map(Workflow::getStart).sorted(Events.BY_START).toList(),
+            workflows.stream().flatMap(workflow -> workflow.followUps.stream()).toList()));
+  }
+
+  /** Lists {@code root}, the root entry of its publisher, and so on. */
+  private List<Event> listPublishers(Event root) {
+    List<Event> roots = new ArrayList<>();
+    for (Optional<Event> next = Optional.of(root);
+        next.isPresent() && !roots.contains(next.get());
+        next = recording.findPublish(next.get()).flatMap(recording::findRoot)) {
+      roots.add(next.get());
+    }
+    return roots;
+  }
+
+  private Workflow trimToCheck(List<Event> roots) {
+    int count = roots.size();
+    while (count > 1 && streamEvents(roots.subList(count - 1, count)).noneMatch(this::isCheck)) {
+      count--;
+    }
+    return new Workflow(roots.subList(0, count), List.of());
+  }
+
+  private boolean isCheck(Event event) {
+    return event.accesses().stream()
+        .anyMatch(
+            access -> access.type() == AccessType.READ && access.resource().overlaps(contested));
+  }
+
+  private Optional<Workflow> findClientWorkflow(List<Event> roots, List<Event> otherRoots) {
+    return recording
+        .streamEvents()
+        .filter(this::isCheck)
+        .flatMap(check -> recording.findRoot(check).stream())
+        .flatMap(root -> listPublishers(root).stream())
+        .filter(root -> !roots.contains(root) && !otherRoots.contains(root))
+        .sorted(Events.BY_START.reversed())
+        .flatMap(predecessor -> findFollowUp(predecessor, roots, otherRoots).stream())
+        .findFirst()
+        .map(
+            followUp ->
+                new Workflow(
+                    Stream.concat(roots.stream(), Stream.of(followUp.predecessor())).toList(),
+                    List.of(followUp)));
+  }
+
+  /**
+   * Two requests are one client's if a value first appears in one's response and returns in the
+   * other, and the first writes a record that the second uses. Neither the value nor the record may
+   * be shared with the other side of the witness, as a product's id is.
+   */
+  private Optional<FollowUp> findFollowUp(
+      Event predecessor, List<Event> roots, List<Event> otherRoots) {
+    Event entry = roots.get(roots.size() - 1);
+    Event otherEntry = otherRoots.get(otherRoots.size() - 1);
+    if (!Stream.of(predecessor, entry, otherEntry).allMatch(Events::isHttpExchange)
+        || Events.isCertainlyBefore(
+            entry.position().startMicros(),
+            entry,
+            predecessor.position().endMicros(),
+            predecessor)) {
+      return Optional.empty();
+    }
+    Map<String, String> namesByValue = new HashMap<>();
+    HttpFields.parseResponse(predecessor)
+        .forEach((name, value) -> namesByValue.putIfAbsent(value, name));
+    HttpFields.parseRequest(predecessor).values().forEach(namesByValue::remove);
+    Map<String, String> otherFields = HttpFields.parseRequest(otherEntry);
+    Map<String, String> responseNames = new TreeMap<>();
+    HttpFields.parseRequest(entry)
+        .forEach(
+            (name, value) -> {
+              if (namesByValue.containsKey(value) && !value.equals(otherFields.get(name))) {
+                responseNames.put(name, namesByValue.get(value));
+              }
+            });
+    Set<Resource> privateKeys = collectKeys(roots);
+    privateKeys.removeAll(collectKeys(otherRoots));
+    return recording
+        .streamEvents()
+        .filter(
+            event ->
+                event.accesses().stream()
+                    .anyMatch(
+                        access ->
+                            access.type().isWrite()
+                                && privateKeys.contains(access.resource().withoutField())))
+        .filter(
+            write ->
+                recording
+                    .findRoot(write)
+                    .filter(root -> listPublishers(root).contains(predecessor))
+                    .isPresent())
+        .findFirst()
+        .filter(creation -> !responseNames.isEmpty())
+        .map(creation -> new FollowUp(entry, predecessor, creation, responseNames));
+  }
+
+  private Set<Resource> collectKeys(List<Event> roots) {
+    return streamEvents(roots)
+        .flatMap(event -> event.accesses().stream())
+        .map(access -> access.resource().withoutField())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private Stream<Event> streamEvents(List<Event> roots) {
+    return roots.stream()
+        .flatMap(root -> recording.getTrace(root.position().traceId()).events().stream());
+  }
+}
