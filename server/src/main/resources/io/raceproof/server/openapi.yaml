@@ -41,6 +41,11 @@ paths:
             text/markdown: {}
             text/html: {}
         default: *error
+    delete:
+      summary: Delete a finding with its recorded traces and proofs
+      responses:
+        "204": {description: Deleted}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/findings/{id}/bundle:
     parameters: *id
     get:

@@ -100,6 +100,13 @@ final class FindingService implements FindingStore {
   }
 
   @Override
+  public void deleteFinding(String id) throws IOException {
+    // Throws for an unknown id.
+    var unused = access.readLinearizable(state -> findBundle(state, id));
+    access.commitCommand(new StateCommand.DeleteFinding(id));
+  }
+
+  @Override
   public List<Finding> listUnannouncedFindings() throws IOException {
     return access.readLinearizable(
         state ->

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -118,10 +119,16 @@ final class LeaseService implements ReplayQueue {
               return relevant;
             });
     if (verdict instanceof Verdict.Confirmed confirmed) {
+      Candidate minimized = confirmed.minimizedCandidate();
+      BlobId candidate =
+          minimized == null ? null : access.storeBlob(CompressedJson.encodeValue(minimized));
       BlobId stored = access.storeBlob(CompressedJson.encodeValue(confirmed.proof()));
       access.commitCommand(
           new StateCommand.ConfirmJob(
-              jobId, StoredProof.of(stored, confirmed.proof()), fingerprints, access.getTime()));
+              jobId,
+              StoredProof.of(stored, candidate, confirmed.proof()),
+              fingerprints,
+              access.getTime()));
     } else {
       access.commitCommand(
           new StateCommand.CompleteJob(jobId, verdict, fingerprints, access.getTime()));

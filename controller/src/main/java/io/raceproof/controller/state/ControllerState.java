@@ -138,6 +138,8 @@ public final class ControllerState implements ReplicatedState {
       getReports()
           .findReport(mark.reportId())
           .ifPresent(report -> report.markLateEvidence(mark.description()));
+    } else if (command instanceof StateCommand.DeleteFinding delete) {
+      replays.deleteFinding(delete.id());
     } else if (command instanceof StateCommand.MarkAnnounced mark) {
       getReports().findReport(mark.reportId()).ifPresent(Report::markAnnounced);
     } else {

@@ -140,12 +140,40 @@ final class ReplayTransitions {
   private void completeRerun(Report report, StateCommand.CompleteJob command) {
     report.recordRerun(command);
     if (report.isFixed()) {
-      for (SignatureHistory history : List.copyOf(signatures.listHistories())) {
-        if (history.findReport(reports).filter(report::equals).isPresent()) {
-          jobs.listGroupJobs(history.getId()).forEach(jobs::removeJob);
-          signatures.removeSignature(history);
-        }
+      removeSignatures(report);
+    }
+  }
+
+  /** The id of a confirmed signature stands for its report. */
+  void deleteFinding(String id) {
+    Optional<SignatureHistory> history = signatures.findHistory(id);
+    Report report =
+        reports
+            .findReport(id)
+            .or(() -> history.flatMap(found -> found.findReport(reports)))
+            .orElse(null);
+    if (report == null) {
+      history.ifPresent(this::removeSignature);
+    } else {
+      removeSignatures(report);
+      // A rerun may be queued under the id of a report that was merged into this one.
+      List.copyOf(jobs.listJobs()).stream()
+          .filter(job -> reports.findReport(job.groupId()).filter(report::equals).isPresent())
+          .forEach(jobs::removeJob);
+      reports.removeReport(report);
+    }
+  }
+
+  private void removeSignatures(Report report) {
+    for (SignatureHistory history : List.copyOf(signatures.listHistories())) {
+      if (history.findReport(reports).filter(report::equals).isPresent()) {
+        removeSignature(history);
       }
     }
+  }
+
+  private void removeSignature(SignatureHistory history) {
+    jobs.listGroupJobs(history.getId()).forEach(jobs::removeJob);
+    signatures.removeSignature(history);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -50,7 +51,7 @@ public final class Report {
       Instant provenAt) {
     static ProofSummary of(Job job, StoredProof proof, Instant at) {
       return new ProofSummary(
-          job.candidate(),
+          Objects.requireNonNullElse(proof.minimizedCandidate(), job.candidate()),
           proof.id(),
           job.witness(),
           proof.diagnosis(),

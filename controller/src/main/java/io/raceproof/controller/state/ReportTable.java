@@ -56,6 +56,11 @@ public final class ReportTable {
     return target;
   }
 
+  void removeReport(Report report) {
+    reports.remove(report.getId());
+    reportIdsByCause.values().removeIf(report.getId()::equals);
+  }
+
   private static List<String> listCauseIds(Report.ProofSummary proof) {
     List<String> rootCauses = proof.diagnosis().rootCauses();
     return (rootCauses.isEmpty()

@@ -40,6 +40,7 @@ import java.util.Set;
   @JsonSubTypes.Type(value = StateCommand.CompleteJob.class, name = "complete_job"),
   @JsonSubTypes.Type(value = StateCommand.ConfirmJob.class, name = "confirm_job"),
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
+  @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
 public sealed interface StateCommand {
@@ -96,6 +97,9 @@ public sealed interface StateCommand {
       implements StateCommand {}
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
+
+  /** {@code id} is a report's or a signature's. */
+  record DeleteFinding(String id) implements StateCommand {}
 
   record MarkAnnounced(String reportId) implements StateCommand {}
 

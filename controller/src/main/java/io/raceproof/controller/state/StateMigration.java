@@ -33,6 +33,7 @@ final class StateMigration {
           "proof",
           StoredProof.of(
               blobs.storeBlob(CompressedJson.encodeValue(proof)),
+              null,
               Json.MAPPER.treeToValue(proof, Proof.class)));
     }
     return Json.encodeValue(command);

@@ -5,11 +5,22 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Proof;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A proof's blob, and the part of the proof that the state needs. */
+/**
+ * A proof's blob, and the part of the proof that the state needs.
+ *
+ * @param minimizedCandidate replaces the job's candidate, unless it is null
+ */
 public record StoredProof(
-    BlobId id, Diagnosis diagnosis, Evidence evidence, List<String> services) {
-  public static StoredProof of(BlobId id, Proof proof) {
-    return new StoredProof(id, proof.diagnosis(), proof.evidence(), proof.listServices());
+    BlobId id,
+    @Nullable BlobId minimizedCandidate,
+    Diagnosis diagnosis,
+    Evidence evidence,
+    List<String> services) {
+
+  public static StoredProof of(BlobId id, @Nullable BlobId minimizedCandidate, Proof proof) {
+    return new StoredProof(
+        id, minimizedCandidate, proof.diagnosis(), proof.evidence(), proof.listServices());
   }
 }

@@ -53,6 +53,23 @@ class FindingLifecycleTest {
   }
 
   @Test
+  void deletionReleasesEveryBlobAndLetsTheRaceBeReportedAgain() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.replayWitness(createAnomaly(2), createConfirmed("a"));
+    leader.submitWitness(createAnomaly(3));
+    assertThat(leader.listFindings()).hasSize(2);
+
+    for (Finding finding : leader.listFindings()) {
+      leader.getService(FindingStore.class).deleteFinding(finding.id());
+    }
+
+    assertThat(leader.listFindings()).isEmpty();
+    assertThat(leader.state.listBlobIds()).isEmpty();
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
   void idDependsOnlyOnTheRootCause() throws IOException {
     TestLeader other = new TestLeader();
     leader.replayWitness(createAnomaly(1), createConfirmed("a", "b"));

@@ -2,7 +2,7 @@ package io.raceproof.payload.format;
 
 /** Bounds the depth and the total size of the documents that one value unwraps to. */
 public final class NestingBudget {
-  private static final int MAX_NESTING = 8;
+  private static final int MAX_NESTING = 12;
 
   private long remainingBytes = 4L * Compression.MAX_DECOMPRESSED_BYTES;
   private int nesting;

@@ -28,7 +28,7 @@ final class SerializationFormat {
       boolean integer = value.kind() == StreamValue.Kind.INTEGER;
       byte[] bytes = Arrays.copyOfRange(stream, value.start(), value.end());
       byte[] content = integer ? new BigInteger(bytes).toString().getBytes(UTF_8) : bytes;
-      byte[] replacement = null;
+      byte[] replacement = value.kind() == StreamValue.Kind.NAME ? visitKey(bytes, visitor) : null;
       for (List<String> path : value.paths()) {
         if (replacement == null) {
           replacement =
@@ -47,6 +47,13 @@ final class SerializationFormat {
       edits.replaceRange(value.start(), value.end(), replacement);
     }
     return edits.buildResult();
+  }
+
+  private static byte @Nullable [] visitKey(byte[] key, DocumentVisitor visitor) {
+    visitor.beginFields();
+    byte[] replacement = visitor.visitName(key, 0, key.length);
+    visitor.endContainer();
+    return replacement;
   }
 
   private static byte @Nullable [] visitPath(

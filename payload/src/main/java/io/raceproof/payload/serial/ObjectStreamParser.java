@@ -167,9 +167,29 @@ final class ObjectStreamParser implements ObjectStreamConstants {
       if (content == END_OF_BLOCK) {
         return;
       }
+      // List.of and Map.of share one serial form.
+      if (map
+          && objectCount % 2 == 0
+          && content instanceof StringValue
+          && !object.className.endsWith("CollSer")) {
+        markAsName(valuesByHandle.get(content));
+      }
       object.annotations.add(content);
       objectCount += objectCount == 0 && content instanceof Bytes ? 0 : 1;
       key = content;
+    }
+  }
+
+  private void markAsName(@Nullable StreamValue key) {
+    int lastIndex = values.size() - 1;
+    if (key != null
+        && lastIndex >= 0
+        && values.get(lastIndex).start() == key.start()
+        && key.paths().size() == 1) {
+      values.set(
+          lastIndex,
+          new StreamValue(
+              StreamValue.Kind.NAME, key.start(), key.end(), key.lengthWidth(), Set.of()));
     }
   }
 

@@ -13,6 +13,8 @@ public record StreamValue(Kind kind, int start, int end, int lengthWidth, Set<Li
   /** How the bytes are read. */
   public enum Kind {
     BYTES,
+    /** A map's key. */
+    NAME,
     /** Signed and big-endian. */
     INTEGER,
     /** The remainder of a malformed stream. */

@@ -18,6 +18,9 @@ public interface FindingStore {
   /** Throws {@link IllegalArgumentException} if the finding has no proof. */
   Bundle getBundle(String id) throws IOException;
 
+  /** Deletes a finding with its traces and proofs. Throws as {@link #getFinding} does. */
+  void deleteFinding(String id) throws IOException;
+
   /** Returns the confirmed findings that {@link #markAnnounced} has not been called for. */
   List<Finding> listUnannouncedFindings() throws IOException;
 

@@ -26,4 +26,8 @@ public record Operation(
   public Operation withTarget(String replacement) {
     return new Operation(protocol, replacement, request, response, completion, seedHints);
   }
+
+  public Operation withContent(Bytes newRequest, Bytes newResponse, Bytes newSeedHints) {
+    return new Operation(protocol, target, newRequest, newResponse, completion, newSeedHints);
+  }
 }

@@ -2,6 +2,7 @@ package io.raceproof.protocol.finding;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,16 @@ public sealed interface Verdict {
     return this instanceof Refuted refuted ? refuted.reason() : ((Ordered) this).reason();
   }
 
-  /** A feasible schedule reproduced a named harm. */
-  record Confirmed(Proof proof) implements Verdict {}
+  /**
+   * A feasible schedule reproduced a named harm.
+   *
+   * @param minimizedCandidate what {@code proof} ran on, if that is not the job's own candidate
+   */
+  record Confirmed(Proof proof, @Nullable Candidate minimizedCandidate) implements Verdict {
+    public Confirmed(Proof proof) {
+      this(proof, null);
+    }
+  }
 
   /** No explored schedule harmed. This holds for the witness, not for its signature. */
   record Refuted(String reason) implements Verdict {}

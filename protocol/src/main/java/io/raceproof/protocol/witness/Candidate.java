@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A witness with everything that its replay needs.
@@ -15,12 +16,32 @@ import java.util.stream.Collectors;
  * @param traces the conflicting traces, the related ones, and those linked to them by messages
  * @param missingEvidence empty exactly when the candidate may be replayed
  * @param patternUsages the fleet-wide usage of the key patterns that {@code traces} access
+ * @param keptOriginals the words that minimization did not replace, each after its name; null if
+ *     the traces are not minimized
  */
 public record Candidate(
     Witness witness,
     List<Trace> traces,
     List<MissingEvidence> missingEvidence,
-    List<PatternUsage> patternUsages) {
+    List<PatternUsage> patternUsages,
+    @Nullable List<String> keptOriginals) {
+
+  public Candidate(
+      Witness witness,
+      List<Trace> traces,
+      List<MissingEvidence> missingEvidence,
+      List<PatternUsage> patternUsages) {
+    this(witness, traces, missingEvidence, patternUsages, null);
+  }
+
+  public Candidate withTraces(List<Trace> replacement) {
+    return new Candidate(witness, replacement, missingEvidence, patternUsages, keptOriginals);
+  }
+
+  public Candidate withKeptOriginals(List<String> originals) {
+    return new Candidate(witness, traces, missingEvidence, patternUsages, originals);
+  }
+
   /** Returns a copy with {@code events} of other traces, which form traces without a root entry. */
   public Candidate withEvents(List<Event> events) {
     List<Trace> allTraces = new ArrayList<>(traces);
@@ -30,7 +51,7 @@ public record Candidate(
             Collectors.groupingBy(
                 event -> event.position().traceId(), LinkedHashMap::new, Collectors.toList()))
         .forEach((traceId, part) -> allTraces.add(new Trace(traceId, part)));
-    return new Candidate(witness, allTraces, missingEvidence, patternUsages);
+    return withTraces(allTraces);
   }
 
   public Optional<Trace> findTrace(long traceId) {

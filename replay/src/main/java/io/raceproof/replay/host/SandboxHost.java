@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.minimize.MinimizingProver;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.sandbox.testbed.ClassSharing;
@@ -87,8 +88,16 @@ public final class SandboxHost {
           replayCandidate(
               prove.candidate(),
               (candidate, readers) ->
-                  new Prover(testbed, stores, prove.declarations(), prove.provenCauses(), readers)
-                      .proveCandidate(candidate)),
+                  MinimizingProver.proveCandidate(
+                      candidate,
+                      readers,
+                      source ->
+                          new Prover(
+                              testbed,
+                              stores,
+                              prove.declarations(),
+                              prove.provenCauses(),
+                              source))),
           null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {

@@ -3,6 +3,7 @@ package io.raceproof.replay.proof;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -22,7 +23,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a candidate or a bundle into a verdict by running the services' real builds. Not
@@ -51,6 +54,10 @@ public final class Prover {
   private final ReaderSource readers;
 
   private final HarmOracle oracle;
+  private ProcessReuse lastReuse = ProcessReuse.WARM;
+
+  /** If not null, a divergence ends the proof instead of restarting processes more often. */
+  private @Nullable ProcessReuse fixedReuse;
 
   public Prover(
       Testbed testbed,
@@ -64,6 +71,14 @@ public final class Prover {
     this.stores = stores;
     this.declarations = declarations;
     oracle = new HarmOracle(declarations);
+  }
+
+  /** Returns a prover for variants of the last {@code proof}, on the processes that it left. */
+  public Prover createRepeater(Proof proof, ReaderSource variantReaders) {
+    Prover repeater =
+        new Prover(testbed, stores, declarations, provenCauses.withProof(proof), variantReaders);
+    repeater.fixedReuse = lastReuse;
+    return repeater;
   }
 
   public Verdict proveCandidate(Candidate candidate) {
@@ -122,14 +137,18 @@ public final class Prover {
         return COMMUTING;
       }
     }
-    if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
+    if (recordedBuild && fixedReuse == null && candidate.witness().anomaly() != Anomaly.NONE) {
       // An anomaly is often a harm, whose proof would wait for a second start.
       testbed.preferFreshProcesses(plan.liveSet().getOrigins());
     }
     return explorePlan(
         plan,
         new Exploration.Options(
-            candidate.patternUsages(), recordedBuild, provenCauses, ProcessReuse.WARM, Map.of()));
+            candidate.patternUsages(),
+            recordedBuild,
+            provenCauses,
+            Objects.requireNonNullElse(fixedReuse, ProcessReuse.WARM),
+            Map.of()));
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
@@ -146,6 +165,7 @@ public final class Prover {
               "services: {" + origin.service() + ": {command: [java, -jar, FILE]}}");
         }
       }
+      lastReuse = options.reuse();
       RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
       for (Origin origin :
           options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
@@ -165,7 +185,9 @@ public final class Prover {
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
-      return explorePlan(plan, options.withLessReuse(e));
+      return fixedReuse == null
+          ? explorePlan(plan, options.withLessReuse(e))
+          : new Verdict.Inconclusive("The variant diverges from its recording", "");
     } catch (SandboxException e) {
       return e.toVerdict();
     } catch (IOException e) {

@@ -27,7 +27,9 @@ record CandidateProver(
     Set<OperationQuery> queries = new HashSet<>();
     while (true) {
       Verdict verdict = replay.apply(candidate.withEvents(borrowedEvents));
-      if (verdict instanceof Verdict.Confirmed confirmed) {
+      // A minimized verdict already has its fetched evidence, as tokens.
+      if (verdict instanceof Verdict.Confirmed confirmed
+          && confirmed.minimizedCandidate() == null) {
         return new Verdict.Confirmed(
             confirmed.proof().withFetchedEvidence(borrowedEvents, readers.listAnswers()));
       }

@@ -21,6 +21,7 @@ public final class SandboxLog {
     String prefix = "org.slf4j.simpleLogger.log.io.raceproof.replay.";
     if (!LEVEL.isEmpty()) {
       System.setProperty(prefix + "host", "debug");
+      System.setProperty(prefix + "minimize", "debug");
       System.setProperty(prefix + "proof", LEVEL.equals("jobs") ? "info" : "debug");
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.finding.Bundle;
@@ -34,6 +35,7 @@ final class FindingRoutes {
   void addRoutes(RoutesConfig routes) {
     routes.get("/api/v1/findings", this::listFindings, Permission.READ);
     routes.get("/api/v1/findings/{id}", this::sendReport, Permission.READ);
+    routes.delete("/api/v1/findings/{id}", this::deleteFinding, Permission.ADMINISTER);
     routes.get("/api/v1/findings/{id}/bundle", this::sendBundle, Permission.READ);
     routes.get(
         "/",
@@ -71,6 +73,11 @@ final class FindingRoutes {
     context
         .result(format.renderReport(findings.getFinding(context.pathParam("id"))).getBytes(UTF_8))
         .contentType(format.getContentType());
+  }
+
+  private void deleteFinding(Context context) throws IOException {
+    findings.deleteFinding(context.pathParam("id"));
+    context.status(HttpStatus.NO_CONTENT);
   }
 
   private void sendBundle(Context context) throws IOException {

@@ -1,7 +1,9 @@
 package io.raceproof.server.cli;
 
+import io.raceproof.protocol.finding.BundleFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +28,18 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Terminal.writeFile(
-        output, api.fetchResource("findings/" + ApiOptions.encodeSegment(id) + "/bundle"));
+    byte[] content = api.fetchResource("findings/" + ApiOptions.encodeSegment(id) + "/bundle");
+    Terminal.writeFile(output, content);
+    List<String> originals = BundleFile.decodeBundle(content).candidate().keptOriginals();
+    if (originals == null) {
+      Terminal.printProgress(
+          "the bundle is not minimized: it holds every string that the agents recorded");
+    } else {
+      Terminal.printProgress(
+          "besides numbers and times, the bundle keeps " + originals.size() + " original words");
+      originals.forEach(original -> Terminal.printProgress("  " + original));
+    }
+    Terminal.printProgress("`raceproof inspect " + output + "` shows all of its content");
     return Main.EXIT_OK;
   }
 }

@@ -40,6 +40,8 @@ public final class Main {
           FindingsCommand.class,
           ShowCommand.class,
           ExportCommand.class,
+          InspectCommand.class,
+          DeleteCommand.class,
           ReplayCommand.class,
           EmittersCommand.class,
           NodesCommand.class,

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * connection.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-abstract class SqlFixture {
+public abstract class SqlFixture {
   private static final String SCHEMA =
       """
       CREATE TABLE customers (id BIGINT PRIMARY KEY, email VARCHAR(40) NOT NULL UNIQUE,
@@ -121,7 +121,7 @@ abstract class SqlFixture {
   }
 
   /** The scripts in {@code directory} are the schema. */
-  static StoreSet createStores(Path directory) {
+  public static StoreSet createStores(Path directory) {
     var service =
         new ServiceEntry(
             List.of(),

@@ -90,4 +90,7 @@ public interface StoreDriver {
   default List<String> listAllocatedIds(Event event) {
     return List.of();
   }
+
+  /** Passes all recorded content of {@code event} to the rewriters, and encodes their results. */
+  Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses);
 }

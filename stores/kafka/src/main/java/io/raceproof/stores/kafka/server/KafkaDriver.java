@@ -1,6 +1,7 @@
 package io.raceproof.stores.kafka.server;
 
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
@@ -9,12 +10,14 @@ import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.kafka.model.KafkaOperation;
 import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Replays Kafka operations against a {@link KafkaStore}, which stands in for all clusters. */
 public final class KafkaDriver implements StoreDriver {
@@ -86,6 +89,16 @@ public final class KafkaDriver implements StoreDriver {
   }
 
   @Override
+  public Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+    KafkaOperation operation = KafkaOperation.fromOperation(event.operation());
+    return new KafkaOperation(
+            operation.type(),
+            operation.consumer(),
+            operation.records().stream().map(record -> rewriteRecord(record, requests)).toList())
+        .toOperation(event.operation().completion());
+  }
+
+  @Override
   public String describeResult(Event command) {
     return command.operation().completion() == Completion.REPLIED ? "" : "(failed)";
   }
@@ -97,5 +110,25 @@ public final class KafkaDriver implements StoreDriver {
         + (record.key() == null ? "" : ", key " + DisplayText.escapeBytes(record.key()))
         + ": "
         + (record.value() == null ? "(tombstone)" : DisplayText.escapeBytes(record.value()));
+  }
+
+  private static KafkaRecord rewriteRecord(KafkaRecord record, ValueRewriter rewriter) {
+    rewriter.visitSyntax(record.topic());
+    return new KafkaRecord(
+        record.topic(),
+        record.position(),
+        rewriteNullable("key", record.key(), rewriter),
+        rewriteNullable("value", record.value(), rewriter),
+        record.headers().stream()
+            .map(
+                header ->
+                    new KafkaRecord.Header(
+                        header.name(), rewriteNullable(header.name(), header.value(), rewriter)))
+            .toList());
+  }
+
+  private static @Nullable Bytes rewriteNullable(
+      String name, @Nullable Bytes value, ValueRewriter rewriter) {
+    return value == null ? null : rewriter.rewriteValue(name, value);
   }
 }

@@ -3,12 +3,15 @@ package io.raceproof.stores.rabbitmq.server;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.ValueRewriter;
+import io.raceproof.stores.rabbitmq.model.RabbitMessage;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.util.Set;
 
@@ -53,6 +56,23 @@ public final class RabbitDriver implements StoreDriver {
         + event.operation().target()
         + ": "
         + DisplayText.escapeBytes(operation.message().body());
+  }
+
+  @Override
+  public Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+    RabbitOperation operation = decodeEvent(event);
+    RabbitMessage message = operation.message();
+    requests.visitSyntax(message.exchange() + " " + KeyPattern.inferPattern(message.routingKey()));
+    return new RabbitOperation(
+            operation.type(),
+            operation.channelId(),
+            operation.queues(),
+            new RabbitMessage(
+                message.exchange(),
+                requests.rewriteText("routing key", message.routingKey()),
+                requests.rewriteValue("properties", message.properties()),
+                requests.rewriteValue("body", message.body())))
+        .toOperation(event.operation().completion());
   }
 
   @Override

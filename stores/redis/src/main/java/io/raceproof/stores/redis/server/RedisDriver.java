@@ -14,6 +14,7 @@ import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
@@ -72,6 +73,11 @@ public final class RedisDriver implements StoreDriver {
             .map(RedisDriver::describeCommand)
             .collect(Collectors.joining("; "));
     return request.transaction() ? "MULTI; " + commands + "; EXEC" : commands;
+  }
+
+  @Override
+  public Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+    return RedisRewriting.rewriteOperation(event, requests, responses);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
@@ -55,6 +56,11 @@ public final class SqlDriver implements StoreDriver {
   @Override
   public String describeOperation(Event event) {
     return SqlRequest.fromBytes(event.operation().request()).toString();
+  }
+
+  @Override
+  public Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+    return SqlRewriting.rewriteOperation(event.operation(), requests, responses);
   }
 
   @Override

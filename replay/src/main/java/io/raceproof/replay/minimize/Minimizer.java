@@ -1,0 +1,144 @@
+package io.raceproof.replay.minimize;
+
+import io.raceproof.payload.token.Tokenizer;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.minimize.Vocabulary.Group;
+import io.raceproof.replay.minimize.Vocabulary.Rank;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds by experiment which recorded words a proof needs. A trial replaces some groups of words by
+ * tokens under a random key that is never stored, and repeats the proof. If it finds the same harm,
+ * its input and proof replace the previous ones. Otherwise each half of the groups is tried. A
+ * failed trial never changes the verdict. See journal/minimization.md. An instance is used once.
+ */
+public final class Minimizer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Minimizer.class);
+
+  private static final int MAX_TRIAL_COUNT = 24;
+
+  /** No trial on free text starts later. It holds nearly all personal data and rarely fails. */
+  private static final Duration INPUT_TIME_LIMIT = Duration.ofSeconds(10);
+
+  /** No trial on a probable constant starts later. */
+  private static final Duration CONSTANT_TIME_LIMIT = Duration.ofSeconds(1);
+
+  private final ProofInput original;
+  private final Function<ProofInput, Verdict> prover;
+  private final InstantSource clock;
+  private final Vocabulary vocabulary;
+  private final Tokenizer tokenizer;
+  private Set<String> replacedWords = Set.of();
+  private ProofInput input;
+  private Proof proof;
+  private int trialCount;
+
+  /** {@code prover} repeats {@code proof} on a variant of {@code input}. */
+  public Minimizer(
+      ProofInput input, Proof proof, Function<ProofInput, Verdict> prover, InstantSource clock) {
+    original = input;
+    this.input = input;
+    this.proof = proof;
+    this.prover = prover;
+    this.clock = clock;
+    vocabulary = new Vocabulary(input, proof.diagnosis().resources());
+    byte[] key = new byte[32];
+    new SecureRandom().nextBytes(key);
+    tokenizer = new Tokenizer(key);
+  }
+
+  public Verdict.Confirmed minimizeProof() {
+    Instant start = clock.instant();
+    List<Group> groups = vocabulary.listGroups();
+    for (Rank rank : Rank.values()) {
+      Instant deadline = start.plus(rank == Rank.INPUT ? INPUT_TIME_LIMIT : CONSTANT_TIME_LIMIT);
+      Deque<List<Group>> pending = new ArrayDeque<>();
+      pending.add(groups.stream().filter(group -> group.rank() == rank).toList());
+      // A user name looks like a constant, so symbols get one trial unless trials are slow.
+      boolean required =
+          rank == Rank.INPUT
+              || (rank == Rank.SYMBOL && clock.instant().isBefore(start.plus(INPUT_TIME_LIMIT)));
+      while (!pending.isEmpty()
+          && (required
+              || (trialCount < MAX_TRIAL_COUNT - 1 && clock.instant().isBefore(deadline)))) {
+        required = false;
+        List<Group> subset = pending.remove();
+        if (!tryReplacing(subset)) {
+          pending.addAll(splitGroups(subset));
+        }
+      }
+    }
+    List<String> originals = vocabulary.listOriginals(replacedWords);
+    LOGGER.debug(
+        "replaced {} words and kept {} in {} trials and {} ms",
+        replacedWords.size(),
+        originals.size(),
+        trialCount,
+        Duration.between(start, clock.instant()).toMillis());
+    return new Verdict.Confirmed(
+        proof.withFetchedEvidence(List.of(), input.readers()),
+        input.candidate().withKeptOriginals(originals));
+  }
+
+  /** Returns the halves of {@code groups} or of its only group, and nothing for one word. */
+  private static List<List<Group>> splitGroups(List<Group> groups) {
+    Group first = groups.get(0);
+    List<Group> parts =
+        groups.size() > 1
+            ? groups
+            : first.words().stream().map(word -> new Group(first.rank(), Set.of(word))).toList();
+    int middle = parts.size() / 2;
+    return middle == 0
+        ? List.of()
+        : List.of(parts.subList(0, middle), parts.subList(middle, parts.size()));
+  }
+
+  private boolean tryReplacing(List<Group> groups) {
+    Set<String> words = new HashSet<>(replacedWords);
+    groups.stream()
+        .flatMap(group -> group.words().stream())
+        // A token that equals another word would merge two values.
+        .filter(word -> !vocabulary.containsWord(Substitution.createToken(tokenizer, word)))
+        .forEach(words::add);
+    if (words.size() == replacedWords.size()) {
+      return true;
+    }
+    trialCount++;
+    ProofInput variant = new Substitution(tokenizer, words).applyTo(original);
+    Verdict verdict = prover.apply(variant);
+    if (verdict instanceof Verdict.Confirmed confirmed
+        && describeFinding(confirmed.proof()).equals(describeFinding(proof))) {
+      replacedWords = words;
+      input = variant;
+      proof = confirmed.proof();
+      return true;
+    }
+    LOGGER.debug("trial {} failed: {}", trialCount, verdict.describeReason());
+    return false;
+  }
+
+  /** Returns what must not change. Keys count by pattern, since generated ids differ by run. */
+  private static List<Object> describeFinding(Proof proof) {
+    Diagnosis diagnosis = proof.diagnosis();
+    return List.of(
+        diagnosis.harm(),
+        diagnosis.severity(),
+        Set.copyOf(diagnosis.rootCauses()),
+        diagnosis.resources().stream().map(KeyPattern::inferPattern).sorted().toList(),
+        proof.evidence());
+  }
+}

@@ -1,0 +1,51 @@
+package io.raceproof.replay.minimize;
+
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderExamples;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.proof.Prover;
+import java.time.InstantSource;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Decides a candidate on its recorded data, and then minimizes the proof if there is one. */
+public final class MinimizingProver {
+  private MinimizingProver() {}
+
+  public static Verdict proveCandidate(
+      Candidate candidate, ReaderSource readers, Function<ReaderSource, Prover> proverFactory) {
+    Set<ReaderExamples> answers = new LinkedHashSet<>();
+    Prover prover =
+        proverFactory.apply(
+            keys -> {
+              List<Trace> traces = readers.findReaders(keys);
+              answers.add(new ReaderExamples(keys, traces));
+              return traces;
+            });
+    Verdict verdict = prover.proveCandidate(candidate);
+    return verdict instanceof Verdict.Confirmed confirmed
+        ? new Minimizer(
+                new ProofInput(candidate, List.copyOf(answers)),
+                confirmed.proof(),
+                variant -> proveVariant(prover, confirmed.proof(), variant),
+                InstantSource.system())
+            .minimizeProof()
+        : verdict;
+  }
+
+  private static Verdict proveVariant(Prover prover, Proof proof, ProofInput variant) {
+    try {
+      return prover
+          .createRepeater(proof, ReaderExamples.toSource(variant.readers()))
+          .proveCandidate(variant.candidate());
+    } catch (RuntimeException failure) {
+      // A store may reject a token, as for a column of an enum type.
+      return new Verdict.Inconclusive(failure.toString(), "");
+    }
+  }
+}

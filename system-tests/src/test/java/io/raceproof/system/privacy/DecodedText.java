@@ -1,0 +1,75 @@
+package io.raceproof.system.privacy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Everything that percent, Base64, hexadecimal and gzip decoding can reach in some content. It
+ * shares no parser with the product.
+ */
+final class DecodedText {
+  private static final Pattern ESCAPE = Pattern.compile("%(?:25)*(\\p{XDigit}{2})");
+  private static final Pattern BASE64 = Pattern.compile("[\\w+/-]{24,}");
+  private static final Pattern HEX = Pattern.compile("(?<!\\p{XDigit})(?:\\p{XDigit}{2}){16,}+");
+  private static final Pattern GZIP_HEADER = Pattern.compile("\\x1f\\x8b\\x08");
+
+  private final Set<String> texts = new HashSet<>();
+
+  DecodedText addContent(byte[] content) {
+    String text = new String(content, ISO_8859_1);
+    if (texts.add(text)) {
+      addContent(
+          ESCAPE
+              .matcher(text)
+              .replaceAll(
+                  match ->
+                      Matcher.quoteReplacement(
+                          Character.toString(Integer.parseInt(match.group(1), 16))))
+              .getBytes(ISO_8859_1));
+      BASE64.matcher(text).results().forEach(match -> addBase64(match.group()));
+      HEX.matcher(text)
+          .results()
+          .forEach(match -> addContent(HexFormat.of().parseHex(match.group())));
+      GZIP_HEADER.matcher(text).results().forEach(match -> addGzip(content, match.start()));
+    }
+    return this;
+  }
+
+  /** Returns the {@code values} that occur, in any letter case. */
+  List<String> findValues(List<String> values) {
+    String all = String.join("\n", texts).toLowerCase(Locale.ROOT).replace('+', ' ');
+    return values.stream().filter(value -> all.contains(value.toLowerCase(Locale.ROOT))).toList();
+  }
+
+  /** A length prefix may look like a part of the run, so every alignment is decoded. */
+  private void addBase64(String run) {
+    String standard = run.replace('-', '+').replace('_', '/');
+    for (int offset = 0; offset < 4; offset++) {
+      String aligned = standard.substring(offset);
+      addContent(Base64.getDecoder().decode(aligned.length() % 4 == 1 ? aligned + "A" : aligned));
+    }
+  }
+
+  private void addGzip(byte[] content, int start) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (var input =
+        new GZIPInputStream(new ByteArrayInputStream(content, start, content.length))) {
+      input.transferTo(output);
+    } catch (IOException truncated) {
+      // The prefix is still searched.
+    }
+    addContent(output.toByteArray());
+  }
+}
