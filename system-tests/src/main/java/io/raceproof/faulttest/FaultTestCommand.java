@@ -94,6 +94,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   int overlap = 1;
 
   @Option(
+      names = "--long-every",
+      paramLabel = "N",
+      description = "Every Nth group of random faults lasts 130 s. 0 for none.")
+  int longPeriod = 10;
+
+  @Option(
       names = "--upgrade-from",
       paramLabel = "DIR",
       description =
@@ -191,9 +197,9 @@ public final class FaultTestCommand implements Callable<Integer> {
   }
 
   private void validateOptions() {
-    if (seconds < 1 || settleSeconds < 1 || eventsPerSecond < 0) {
+    if (seconds < 1 || settleSeconds < 1 || eventsPerSecond < 0 || longPeriod < 0) {
       throw new IllegalArgumentException(
-          "--seconds and --settle-seconds must be positive, and --events-per-second must not be negative");
+          "--seconds and --settle-seconds must be positive, and --events-per-second and --long-every must not be negative");
     }
     if (collectorCount < 3 || collectorCount > 32) {
       throw new IllegalArgumentException(
@@ -275,7 +281,7 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   private Scenario createScenario() {
     return switch (scenarioName) {
-      case RANDOM -> new RandomFaults(faultKinds, overlap, Duration.ofSeconds(seconds));
+      case RANDOM -> new RandomFaults(faultKinds, overlap, Duration.ofSeconds(seconds), longPeriod);
       case CHURN -> new Churn(Duration.ofSeconds(seconds));
       case CLOCKS -> new SkewedClocks();
       case UPGRADE -> new Upgrade(true);

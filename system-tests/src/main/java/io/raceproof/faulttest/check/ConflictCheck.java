@@ -17,7 +17,11 @@ import java.util.stream.Stream;
 /** Compares the findings on each conflict with what became of its events. */
 record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
   private static final Set<FindingState> VERDICTS =
-      Set.of(FindingState.CONFIRMED, FindingState.REFUTED, FindingState.INCONCLUSIVE);
+      Set.of(
+          FindingState.CONFIRMED,
+          FindingState.REFUTED,
+          FindingState.BENIGN,
+          FindingState.INCONCLUSIVE);
   private static final Pattern SEQUENCE_RANGE =
       Pattern.compile("emitter (\\p{XDigit}{16})[^;]*? sequence (\\d+)(?:-(\\d+))?");
 
@@ -32,7 +36,10 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
       }
       List<Finding> findings =
           index.listObservations(conflict).stream().map(History.Observation::finding).toList();
-      if (conflict.kind() != History.Conflict.Kind.RACY && index.isIncomplete(conflict)) {
+      boolean awaited = !index.followsWrongRetirement(conflict);
+      if (conflict.kind() != History.Conflict.Kind.RACY
+          && awaited
+          && (index.isIncomplete(conflict) || index.hasIncompleteWindow(conflict))) {
         findings.stream()
             .filter(finding -> VERDICTS.contains(finding.state()))
             .findFirst()
@@ -41,7 +48,8 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
                     addViolation(
                         Violation.Rule.MISSING_EVENTS_BLOCK_VERDICTS,
                         conflict,
-                        "has a missing or late access, but " + describeFinding(finding)));
+                        "has a missing or late batch in its windows, but "
+                            + describeFinding(finding)));
       }
       if (index.isTimely(conflict) && !index.wasSentWhole(conflict)) {
         addViolation(
@@ -68,7 +76,8 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
                 + (findings.isEmpty() ? "has no finding" : "its finding disappeared"));
       } else if (index.isTimely(conflict)) {
         checkVerdict(conflict, findings);
-      } else if (index.isIncomplete(conflict)
+      } else if (awaited
+          && index.isIncomplete(conflict)
           && findings.stream().noneMatch(finding -> namesDelayedBatch(finding, conflict))) {
         addViolation(
             Violation.Rule.LATE_BATCHES_ARE_NAMED,

@@ -11,7 +11,10 @@ record EmitterCheck(HistoryIndex index, EmitterHistory emitter, Consumer<Violati
   void checkEmitter() {
     List<History.StatusSample> samples = index.getHistory().statusSamples();
     samples.stream()
-        .filter(sample -> !emitter.wasSignalledBefore(sample.micros()))
+        .filter(
+            sample ->
+                !emitter.wasSignalledBefore(sample.micros())
+                    && !emitter.wasWronglyRetired(sample.micros(), sample.micros()))
         .filter(
             sample -> emitter.findSample(sample).filter(History.EmitterSample::retired).isPresent())
         .findFirst()

@@ -3,8 +3,12 @@ package io.raceproof.faulttest.check;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
+import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.cluster.ServicePatterns;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.status.EmitterStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers what became of each conflict's events, from the clients' record alone. Immutable. */
 public final class HistoryIndex {
@@ -27,7 +32,14 @@ public final class HistoryIndex {
   private final Map<Long, EmitterHistory> emitters;
   private final Map<String, List<SentAccess>> accessesByKey = new HashMap<>();
   private final Map<String, List<History.Observation>> observationsByKey = new HashMap<>();
-  private final List<Gap> gaps;
+  private final Map<EmitterHistory, List<Gap>> gaps = new HashMap<>();
+  private final Map<String, Long> firstListedMicros = new HashMap<>();
+
+  /**
+   * When the real service can have too many patterns to track: its conflicts', and a health
+   * check's.
+   */
+  private final long patternOverflowMicros;
 
   /** One access of a conflict, and its batch. */
   record SentAccess(long startMicros, History.SentBatch batch) {
@@ -45,9 +57,22 @@ public final class HistoryIndex {
                 Collectors.groupingBy(
                     batch -> batch.origin().emitterId(),
                     Collectors.collectingAndThen(
-                        Collectors.toList(),
-                        batches -> new EmitterHistory(batches, history.lifetimes()))));
-    gaps = history.batches().stream().flatMap(batch -> batch.header().gaps().stream()).toList();
+                        Collectors.toList(), batches -> new EmitterHistory(batches, history))));
+    emitters.values().forEach(emitter -> gaps.put(emitter, emitter.listGaps()));
+    for (History.StatusSample sample : history.statusSamples()) {
+      sample.emitters().keySet().forEach(id -> firstListedMicros.putIfAbsent(id, sample.micros()));
+    }
+    patternOverflowMicros =
+        history.conflicts().stream()
+            .filter(conflict -> conflict.kind() != History.Conflict.Kind.PROBE)
+            .collect(
+                Collectors.toMap(History.Conflict::key, History.Conflict::startMicros, Math::min))
+            .values()
+            .stream()
+            .sorted()
+            .skip(ServicePatterns.MAX_PATTERN_COUNT - 2)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
     history
         .batches()
         .forEach(
@@ -85,17 +110,65 @@ public final class HistoryIndex {
   }
 
   /**
-   * Whether every emitter's batches around {@code conflict} were acknowledged in time, without
-   * gaps.
+   * Whether the batches around {@code conflict} were acknowledged in time and without gaps, for
+   * every emitter that may access its key.
    */
   public boolean isTimely(History.Conflict conflict) {
     long fromMicros = conflict.startMicros() - 2 * Micros.SECOND;
     long throughMicros = conflict.endMicros() + 2 * Micros.SECOND;
     long deadlineMicros = getWindowDeadline(conflict.startMicros()) - TOLERANCE_MICROS;
-    return gaps.stream()
-            .noneMatch(gap -> gap.startMicros() <= throughMicros && gap.endMicros() >= fromMicros)
-        && emitters.values().stream()
-            .allMatch(emitter -> emitter.wasSealedBy(fromMicros, throughMicros, deadlineMicros));
+    long judgedMicros =
+        listObservations(conflict).stream()
+            .mapToLong(History.Observation::micros)
+            .min()
+            .orElse(deadlineMicros);
+    return emitters.values().stream()
+        .filter(
+            emitter ->
+                isOfService(emitter, conflict)
+                    || (isReal(emitter) && patternOverflowMicros < judgedMicros))
+        .allMatch(
+            emitter ->
+                streamGaps(emitter, fromMicros, throughMicros).findAny().isEmpty()
+                    && emitter.wasSealedBy(fromMicros, throughMicros, deadlineMicros));
+  }
+
+  /**
+   * Whether a listed emitter of the conflict's service lost or delayed the time between its
+   * accesses, even if it took no part in them.
+   */
+  boolean hasIncompleteWindow(History.Conflict conflict) {
+    long[] times =
+        listAccesses(conflict).stream().mapToLong(SentAccess::startMicros).sorted().toArray();
+    if (times.length == 0) {
+      return false;
+    }
+    long micros = times[times.length / 2];
+    long patternId = KeyPattern.hashPattern(conflict.key());
+    return emitters.values().stream()
+        .filter(
+            emitter ->
+                isOfService(emitter, conflict)
+                    && firstListedMicros.getOrDefault(
+                            EmitterStatus.formatId(emitter.getOrigin().emitterId()), Long.MAX_VALUE)
+                        < micros)
+        .anyMatch(
+            emitter ->
+                emitter.wasUnsealedAt(micros, getWindowDeadline(micros) + TOLERANCE_MICROS)
+                    || streamGaps(emitter, micros, micros)
+                        .anyMatch(
+                            gap -> gap.allPatterns() || gap.patternIds().contains(patternId)));
+  }
+
+  /**
+   * Whether an operator had told the cluster not to wait for an emitter of the conflict's service.
+   */
+  boolean followsWrongRetirement(History.Conflict conflict) {
+    return emitters.values().stream()
+        .anyMatch(
+            emitter ->
+                isOfService(emitter, conflict)
+                    && emitter.wasWronglyRetired(conflict.startMicros(), conflict.endMicros()));
   }
 
   List<SentAccess> listAccesses(History.Conflict conflict) {
@@ -175,5 +248,18 @@ public final class HistoryIndex {
 
   private static long getWindowDeadline(long micros) {
     return (micros / Micros.SECOND + 1) * Micros.SECOND + WINDOW_DEADLINE_MICROS;
+  }
+
+  private Stream<Gap> streamGaps(EmitterHistory emitter, long fromMicros, long throughMicros) {
+    return gaps.getOrDefault(emitter, List.of()).stream()
+        .filter(gap -> gap.startMicros() <= throughMicros && gap.endMicros() >= fromMicros);
+  }
+
+  private static boolean isOfService(EmitterHistory emitter, History.Conflict conflict) {
+    return isReal(emitter) == (conflict.kind() != History.Conflict.Kind.PROBE);
+  }
+
+  private static boolean isReal(EmitterHistory emitter) {
+    return emitter.getOrigin().service().equals(ServiceInstance.SERVICE);
   }
 }

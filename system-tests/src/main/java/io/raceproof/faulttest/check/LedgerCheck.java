@@ -92,6 +92,7 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
     WindowTimeline windows = new WindowTimeline(index.getHistory().statusSamples());
     Set<Long> reportedSeconds = new HashSet<>();
     index.getHistory().conflicts().stream()
+        .filter(conflict -> !index.followsWrongRetirement(conflict))
         .flatMap(conflict -> index.listAccesses(conflict).stream())
         .filter(
             access ->

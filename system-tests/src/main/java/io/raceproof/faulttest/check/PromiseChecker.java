@@ -7,7 +7,6 @@ import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -125,10 +124,16 @@ public final class PromiseChecker {
             .filter(finding -> finding.state() == FindingState.CONFIRMED)
             .map(Finding::id)
             .collect(Collectors.toSet());
-    Set<String> seenIds = new HashSet<>();
+    for (History.Observation withdrawn : history.withdrawnReports()) {
+      violations.accept(
+          Violation.Rule.REPORTS_PERSIST.createViolation(
+              withdrawn.finding().id()
+                  + " was no longer confirmed at "
+                  + Micros.formatTime(withdrawn.micros())));
+    }
     for (History.Observation observation : history.observations()) {
       Finding finding = observation.finding();
-      if (finding.state() != FindingState.CONFIRMED || !seenIds.add(finding.id())) {
+      if (finding.state() != FindingState.CONFIRMED) {
         continue;
       }
       if (finding.resources().isEmpty() || !racyKeys.containsAll(finding.resources())) {

@@ -47,7 +47,9 @@ public record Summary(
             .sum(),
         conflicts.size(),
         conflicts.stream().filter(index::isTimely).count(),
-        conflicts.stream().filter(index::isIncomplete).count(),
+        conflicts.stream()
+            .filter(conflict -> index.isIncomplete(conflict) || index.hasIncompleteWindow(conflict))
+            .count(),
         reportTimes.size(),
         history.reruns().size(),
         history.copyCounts().size(),

@@ -121,15 +121,19 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /**
-   * Runs {@code raceproof nodes VERB} on {@code node}, repeats it after a failure as an operator
-   * does, and returns whether it succeeded within the recovery timeout. Thread-safe.
-   */
   public boolean runNodesCommand(String verb, NodeProcess node) throws IOException {
+    return runCommand("nodes", verb, node.getId());
+  }
+
+  /**
+   * Runs {@code raceproof} with {@code arguments}, repeats it after a failure as an operator does,
+   * and returns whether it succeeded within the recovery timeout. Thread-safe.
+   */
+  public boolean runCommand(String... arguments) throws IOException {
     ProcessBuilder builder =
         Commands.buildProcess(
             Release.getCurrent().getScript(),
-            List.of("nodes", verb, node.getId()),
+            List.of(arguments),
             "--credentials=" + endpoints.credentials().directory(),
             "--api=" + String.join(",", endpoints.collectorHosts()));
     return Polling.waitUntil(

@@ -17,6 +17,7 @@ public final class VirtualNetwork {
   public static final String CLIENT_ADDRESS = "10.99.0.1";
 
   private static final String UPLINK = "uplink";
+  private static final int PERMANENT_PRIORITY = 30_000;
 
   private final Set<List<String>> activeRules = new HashSet<>();
 
@@ -94,6 +95,17 @@ public final class VirtualNetwork {
             "dport",
             Endpoints.API_PORT + "-" + Endpoints.DATA_PORT,
             "blackhole"));
+  }
+
+  /** Drops all packets from the clients' {@code port}, for the rest of the test. */
+  public void silenceClientPort(int port) throws IOException {
+    Commands.runProgram(
+        "ip",
+        "rule",
+        "add",
+        "priority",
+        PERMANENT_PRIORITY,
+        List.of("from", CLIENT_ADDRESS, "sport", port, "blackhole"));
   }
 
   void dropApiConnections(String source) throws IOException {

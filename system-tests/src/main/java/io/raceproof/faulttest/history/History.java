@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param emissions what the synthetic services handed to their emitters
  * @param observations each state in which a finding was seen, in time order
  * @param finalFindings the findings after all faults were undone and the cluster had settled
+ * @param withdrawnReports the reports that one answer of the API had and the next did not
  * @param leaks the batches and files that hold one of the {@link PlantedSecrets}
  */
 public record History(
@@ -35,7 +36,9 @@ public record History(
     List<CopyCount> copyCounts,
     List<Rerun> reruns,
     List<Lifetime> lifetimes,
-    List<String> leaks) {
+    List<String> leaks,
+    List<Observation> withdrawnReports,
+    List<RosterError> rosterErrors) {
 
   /** One injected fault. {@code recovered} is whether all nodes became ready again. */
   public record Fault(
@@ -74,6 +77,14 @@ public record History(
 
     private static long limitToNow(long micros) {
       return Math.min(micros, Micros.readClock());
+    }
+  }
+
+  /** A time in which a fault kept the cluster from knowing whether an instance was running. */
+  public record RosterError(Type type, String instanceId, long startMicros, long endMicros) {
+    public enum Type {
+      DEAD_BUT_LISTED,
+      RUNNING_BUT_RETIRED
     }
   }
 

@@ -6,6 +6,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,6 +38,8 @@ public final class Recorder {
   private final List<History.Lifetime> lifetimes = new ArrayList<>();
 
   private final List<String> leaks = new ArrayList<>();
+  private final List<History.Observation> withdrawnReports = new ArrayList<>();
+  private final List<History.RosterError> rosterErrors = new ArrayList<>();
   private final Map<Long, Set<Event>> realEventsByTrace = new HashMap<>();
   private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
   private Map<String, Finding> latestFindings = Map.of();
@@ -135,12 +138,24 @@ public final class Recorder {
       Finding previous = latestFindings.get(finding.id());
       if (previous == null
           || previous.state() != finding.state()
+          || !previous.resources().equals(finding.resources())
           || !previous.reason().equals(finding.reason())) {
         observations.add(new History.Observation(nowMicros, finding));
       }
       current.put(finding.id(), finding);
     }
+    for (Finding previous : latestFindings.values()) {
+      Finding finding = current.get(previous.id());
+      if (previous.state() == FindingState.CONFIRMED
+          && (finding == null || finding.state() != FindingState.CONFIRMED)) {
+        withdrawnReports.add(new History.Observation(nowMicros, previous));
+      }
+    }
     latestFindings = current;
+  }
+
+  public synchronized void addRosterError(History.RosterError error) {
+    rosterErrors.add(error);
   }
 
   public synchronized void addFault(History.Fault fault) {
@@ -205,7 +220,9 @@ public final class Recorder {
         List.copyOf(copyCounts),
         List.copyOf(reruns),
         List.copyOf(lifetimes),
-        List.copyOf(leaks));
+        List.copyOf(leaks),
+        List.copyOf(withdrawnReports),
+        List.copyOf(rosterErrors));
   }
 
   private static Stream<History.SecondCount> streamCounts(Map<Long, Long> countsBySecond) {

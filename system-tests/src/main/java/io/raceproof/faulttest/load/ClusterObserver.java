@@ -9,12 +9,17 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.rpc.Polling;
 import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the status and the findings every second, as a user would, from one node after another.
@@ -29,6 +34,7 @@ public final class ClusterObserver implements AutoCloseable {
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Thread thread = new Thread(this::pollCluster, "cluster-observer");
   private volatile String leaderId = "";
+  private volatile @Nullable ClusterStatus latestStatus;
 
   public ClusterObserver(Endpoints endpoints, Recorder recorder) {
     this.endpoints = endpoints;
@@ -40,6 +46,17 @@ public final class ClusterObserver implements AutoCloseable {
   /** Returns the id of the node that last answered as the leader. */
   public String getLeaderId() {
     return leaderId;
+  }
+
+  /** Returns the first status that arrives from now on and satisfies {@code condition}. */
+  public Optional<ClusterStatus> awaitStatus(Duration timeout, Predicate<ClusterStatus> condition)
+      throws IOException {
+    latestStatus = null;
+    List<ClusterStatus> matches = new ArrayList<>();
+    Polling.waitUntil(
+        timeout,
+        () -> Optional.ofNullable(latestStatus).filter(condition).map(matches::add).isPresent());
+    return matches.stream().findFirst();
   }
 
   public byte[] downloadBundle(String findingId) throws IOException {
@@ -72,6 +89,7 @@ public final class ClusterObserver implements AutoCloseable {
       ClusterStatus status =
           Json.decodeValue(sendRequest(url, "/api/v1/status"), ClusterStatus.class);
       recorder.addStatusSample(History.StatusSample.of(Micros.readClock(), status));
+      latestStatus = status;
       status.nodes().stream().filter(NodeStatus::leader).forEach(node -> leaderId = node.id());
       recorder.addFindings(
           List.of(

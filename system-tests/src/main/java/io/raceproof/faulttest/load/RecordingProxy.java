@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,6 +41,7 @@ public final class RecordingProxy implements Closeable {
   private final SSLSocketFactory tlsSockets;
   private final String token;
   private final Map<String, ServerSocket> listenersByHost = new HashMap<>();
+  private final Map<String, Integer> probePortsByInstance = new ConcurrentHashMap<>();
   private final List<String> initialAddresses = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
@@ -58,6 +60,10 @@ public final class RecordingProxy implements Closeable {
   /** Returns the addresses that emitters use instead of the initial collectors'. */
   public List<String> listAddresses() {
     return List.copyOf(initialAddresses);
+  }
+
+  public int getProbePort(String instanceId) {
+    return Objects.requireNonNull(probePortsByInstance.get(instanceId));
   }
 
   @Override
@@ -157,6 +163,7 @@ public final class RecordingProxy implements Closeable {
       }
       Frame.Hello hello = (Frame.Hello) first;
       Origin origin = hello.origin();
+      probePortsByInstance.put(origin.instanceId(), hello.probePort());
       for (Frame frame = new Frame.Hello(origin, hello.startMicros(), hello.probePort(), token);
           !faults.isDisconnected(origin);
           frame = emitter.readFrame()) {

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  * faults.
  */
 public final class ServiceInstance extends ManagedProcess {
-  static final String SERVICE = "accounts";
+  public static final String SERVICE = "accounts";
 
   /** The test has its own network namespace, so fixed ports are free. */
   static final int FIRST_PORT = 8080;
@@ -94,6 +94,11 @@ public final class ServiceInstance extends ManagedProcess {
   public void terminateProcess() throws IOException {
     markSignalled();
     super.terminateProcess();
+  }
+
+  /** Sends new requests to other instances until the next {@link #startAndAwait}. */
+  public void markUnavailable() {
+    available = false;
   }
 
   /** Whether a load balancer would send it new requests. */

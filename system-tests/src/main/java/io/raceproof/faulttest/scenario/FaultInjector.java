@@ -12,11 +12,12 @@ import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -25,19 +26,24 @@ import java.util.stream.Stream;
  * thread.
  */
 final class FaultInjector {
+  /** Longer than the retention of the log and the shards. */
+  private static final long LONG_FAULT_MILLIS = 130_000;
+
   private final TestCluster cluster;
   private final Clients clients;
   private final List<ServiceInstance> instances;
   private final Random random;
   private final CopyCounter copies;
   private final MembershipChanges membership;
+  private final RosterFaults roster;
+  private final Degradations degradations;
 
   /** The steps that end the active faults once all nodes are ready. */
   private final List<FinalStep> finalSteps = new ArrayList<>();
 
-  private final List<Closeable> undoSteps = new ArrayList<>();
+  private final Set<ServiceInstance> vanishedInstances = new HashSet<>();
 
-  private interface FinalStep {
+  interface FinalStep {
     /** Returns whether the step succeeded. */
     boolean runStep() throws IOException;
   }
@@ -49,28 +55,39 @@ final class FaultInjector {
     clients = deployment.clients();
     instances = deployment.races().getInstances();
     random = deployment.random();
+    degradations = new Degradations(cluster.getNetwork(), random);
     copies = new CopyCounter(clients.recorder());
     membership = new MembershipChanges(cluster, clients.recorder(), copies);
+    roster =
+        new RosterFaults(
+            cluster,
+            clients,
+            Stream.concat(
+                    clients.load().getInstanceIds().stream(),
+                    instances.stream().map(ServiceInstance::getId))
+                .toList());
   }
 
   /**
    * Starts {@code kinds} in order, each on another node, and returns whether the cluster recovered.
    */
-  boolean injectFaults(List<FaultKind> kinds) throws IOException {
+  boolean injectFaults(List<FaultKind> kinds, boolean prolonged) throws IOException {
     List<NodeProcess> unaffected = new ArrayList<>(cluster.getCollectors());
     List<ActiveFault> faults = new ArrayList<>();
     for (FaultKind kind : kinds) {
-      NodeProcess drawn = unaffected.get(random.nextInt(unaffected.size()));
+      NodeProcess drawn = drawElement(unaffected);
       NodeProcess node =
           random.nextBoolean()
               ? drawn
               : unaffected.stream().filter(this::isLeader).findFirst().orElse(drawn);
       unaffected.remove(node);
       long delayMillis =
-          faults.size() + 1 < kinds.size() ? random.nextInt(2000) : drawDurationMillis();
+          faults.size() + 1 < kinds.size()
+              ? random.nextInt(2000)
+              : Math.max(drawDurationMillis(), prolonged ? LONG_FAULT_MILLIS : 0);
       long startMicros = Micros.readClock();
       String detail =
-          beginFault(kind, node)
+          beginFault(kind, node, prolonged)
               + (faults.size() + 1 < kinds.size()
                   ? ", overlapping the next fault"
                   : " for " + delayMillis + " ms");
@@ -111,7 +128,8 @@ final class FaultInjector {
   }
 
   /** Returns a description of what was hit. */
-  private String beginFault(FaultKind kind, NodeProcess node) throws IOException {
+  private String beginFault(FaultKind kind, NodeProcess node, boolean prolonged)
+      throws IOException {
     String target = node.getId() + (isLeader(node) ? " (leader)" : "");
     switch (kind) {
       case KILL -> node.killProcess();
@@ -122,41 +140,8 @@ final class FaultInjector {
       case PARTITION, ONE_WAY_PARTITION, ONE_WAY_CONNECTIONS, LINK_PARTITION -> {
         return target + partitionNetwork(kind, node);
       }
-      case SLOW_LINK -> {
-        int kilobitsPerSecond = 10_000 >> random.nextInt(5);
-        cluster.getNetwork().limitBandwidth(node, kilobitsPerSecond);
-        undoSteps.add(() -> cluster.getNetwork().restoreBandwidth(node));
-        return target + " at " + kilobitsPerSecond + " kbit/s";
-      }
-      case LOSSY_LINK -> {
-        int percent = random.nextInt(5, 41);
-        cluster.getNetwork().setPacketLoss(node, percent);
-        undoSteps.add(() -> cluster.getNetwork().setPacketLoss(node, 0));
-        return target + " losing " + percent + "%";
-      }
-      case FLAPPING_LINK -> {
-        int intervalMillis = random.nextInt(500, 5000);
-        BackgroundLoop flapping =
-            new BackgroundLoop(
-                intervalMillis,
-                iteration ->
-                    cluster.getNetwork().setPacketLoss(node, iteration % 2 == 0 ? 100 : 0));
-        undoSteps.add(flapping::close);
-        undoSteps.add(() -> cluster.getNetwork().setPacketLoss(node, 0));
-        return target + " every " + intervalMillis + " ms";
-      }
-      case STARVED_CPU -> {
-        int pauseMillis = random.nextInt(200, 1000);
-        BackgroundLoop throttling =
-            new BackgroundLoop(
-                50,
-                iteration -> {
-                  node.pauseProcess();
-                  Polling.sleepMillis(pauseMillis);
-                  node.resumeProcess();
-                });
-        undoSteps.add(throttling::close);
-        return target + " running 50 ms after each pause of " + pauseMillis + " ms";
+      case SLOW_LINK, LOSSY_LINK, FLAPPING_LINK, STARVED_CPU -> {
+        return target + degradations.degradeNode(kind, node);
       }
       case CONTROLLER_PARTITION -> {
         cluster.partitionControllers();
@@ -187,7 +172,23 @@ final class FaultInjector {
         return disturbEmitter(kind);
       }
       case KILL_EMITTER, PAUSE_EMITTER, RESTART_EMITTER -> {
-        return signalInstance(kind);
+        return signalInstance(kind, prolonged);
+      }
+      case VANISHED_HOST -> {
+        ServiceInstance instance = drawElement(instances);
+        vanishedInstances.add(instance);
+        finalSteps.add(roster.removeHost(instance));
+        return instance.getId();
+      }
+      case WRONG_RETIREMENT -> {
+        String instanceId = drawElement(roster.instanceIds());
+        boolean disconnected = random.nextBoolean();
+        finalSteps.add(roster.retireRunningInstance(instanceId, disconnected));
+        return instanceId + (disconnected ? " while disconnected" : "");
+      }
+      case WRONG_SYNC -> {
+        finalSteps.add(roster.syncWrongList());
+        return "all emitters";
       }
       case ADD_COLLECTOR -> {
         boolean added = membership.addSpare();
@@ -208,10 +209,7 @@ final class FaultInjector {
   }
 
   private void undoFaults() throws IOException {
-    for (Closeable step : undoSteps) {
-      step.close();
-    }
-    undoSteps.clear();
+    degradations.restoreNodes();
     cluster.getNetwork().healPartitions();
     clients.faults().setScrambling(false);
     clients.faults().reconnectInstances();
@@ -225,15 +223,24 @@ final class FaultInjector {
       node.startIfStopped();
     }
     for (ServiceInstance instance : instances) {
-      instance.startAndAwait();
+      if (!vanishedInstances.remove(instance)) {
+        instance.startAndAwait();
+      }
     }
   }
 
-  private String signalInstance(FaultKind kind) throws IOException {
-    ServiceInstance instance = instances.get(random.nextInt(instances.size()));
+  private String signalInstance(FaultKind kind, boolean prolonged) throws IOException {
+    ServiceInstance instance = drawElement(instances);
     switch (kind) {
       case KILL_EMITTER -> instance.killProcess();
-      case PAUSE_EMITTER -> instance.pauseProcess();
+      case PAUSE_EMITTER -> {
+        if (prolonged) {
+          // Its requests would time out with or without the agent.
+          instance.markUnavailable();
+          Polling.sleepMillis(3000);
+        }
+        instance.pauseProcess();
+      }
       default -> instance.terminateProcess();
     }
     return instance.getId();
@@ -270,12 +277,7 @@ final class FaultInjector {
   }
 
   private String disturbEmitter(FaultKind kind) {
-    List<String> instanceIds =
-        Stream.concat(
-                clients.load().getInstanceIds().stream(),
-                instances.stream().map(ServiceInstance::getId))
-            .toList();
-    String instanceId = instanceIds.get(random.nextInt(instanceIds.size()));
+    String instanceId = drawElement(roster.instanceIds());
     if (kind == FaultKind.WITHHELD_BATCH) {
       clients
           .faults()
@@ -336,5 +338,9 @@ final class FaultInjector {
 
   private boolean isLeader(NodeProcess node) {
     return node.getId().equals(clients.observer().getLeaderId());
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
   }
 }

@@ -29,7 +29,10 @@ public enum FaultKind {
   SLOW_LINK,
   LOSSY_LINK,
   FLAPPING_LINK,
-  STARVED_CPU;
+  STARVED_CPU,
+  VANISHED_HOST,
+  WRONG_RETIREMENT,
+  WRONG_SYNC;
 
   /**
    * Whether the fault destroys stored data or is an operator's change. The promises cover only one
@@ -42,7 +45,10 @@ public enum FaultKind {
           STALE_DISK,
           ADD_COLLECTOR,
           DRAIN_COLLECTOR,
-          ROLLING_RESTART ->
+          ROLLING_RESTART,
+          VANISHED_HOST,
+          WRONG_RETIREMENT,
+          WRONG_SYNC ->
           true;
       default -> false;
     };

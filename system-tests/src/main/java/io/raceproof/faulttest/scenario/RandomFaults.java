@@ -14,8 +14,10 @@ import java.util.List;
 /**
  * Injects {@code kinds} in shuffled rounds for {@code duration}, up to {@code overlap} at a time,
  * while races occur.
+ *
+ * @param longPeriod one of this many groups of faults outlasts the retention; 0 for none
  */
-public record RandomFaults(List<FaultKind> kinds, int overlap, Duration duration)
+public record RandomFaults(List<FaultKind> kinds, int overlap, Duration duration, int longPeriod)
     implements Scenario {
   @Override
   public List<Violation> runScenario(Deployment deployment) throws IOException {
@@ -23,13 +25,22 @@ public record RandomFaults(List<FaultKind> kinds, int overlap, Duration duration
     Instant end = Instant.now().plus(duration);
     List<FaultKind> round = new ArrayList<>();
     try (BackgroundLoop unused = BackgroundLoop.plantConflicts(deployment.races())) {
-      do {
+      boolean recovered = true;
+      for (int shortCount = 0; recovered && Instant.now().isBefore(end); ) {
         if (round.isEmpty()) {
           round.addAll(kinds);
           Collections.shuffle(round, deployment.random());
         }
         Polling.sleepMillis(deployment.random().nextInt(3000, 6000));
-      } while (injector.injectFaults(takeGroup(round)) && Instant.now().isBefore(end));
+        List<FaultKind> group = takeGroup(round);
+        // A drain's timeout also runs while the other faults block it.
+        boolean prolonged =
+            longPeriod > 0
+                && shortCount + 1 >= longPeriod
+                && !group.contains(FaultKind.DRAIN_COLLECTOR);
+        shortCount = prolonged ? 0 : shortCount + 1;
+        recovered = injector.injectFaults(group, prolonged);
+      }
     }
     return List.of();
   }

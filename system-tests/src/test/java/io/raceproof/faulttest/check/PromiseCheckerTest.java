@@ -6,6 +6,7 @@ import io.raceproof.faulttest.check.Violation.Rule;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
+import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.batch.EmitterLedger;
@@ -33,6 +34,10 @@ class PromiseCheckerTest {
   private static final long RACE_SECOND = 1000;
 
   private final List<History.Observation> observations = new ArrayList<>();
+  private final List<History.Observation> withdrawnReports = new ArrayList<>();
+  private final List<History.RosterError> rosterErrors = new ArrayList<>();
+  private String idleEmitterService = ORIGIN.service();
+  private long idleArrivalMicros = toMicros(4);
   private History.Conflict.Kind kind = History.Conflict.Kind.HARMFUL;
   private long arrivalMicros = toMicros(4);
   private int sentAccessCount = History.Conflict.ACCESS_COUNT;
@@ -85,6 +90,38 @@ class PromiseCheckerTest {
     observeFinding(8, FindingState.CONFIRMED, "");
     observeFinding(9, FindingState.PENDING, "");
     assertThat(findBrokenRules()).containsExactly(Rule.REPORTS_PERSIST);
+  }
+
+  @Test
+  void rejectsReportThatWasMissingFromOneAnswer() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    Recorder recorder = new Recorder();
+    recorder.addFindings(List.of(observations.get(0).finding()));
+    recorder.addFindings(List.of());
+    withdrawnReports.addAll(recorder.takeSnapshot().withdrawnReports());
+    assertThat(findBrokenRules()).containsExactly(Rule.REPORTS_PERSIST);
+  }
+
+  @Test
+  void rejectsReportDespiteLateSiblingUnlessAnOperatorRetiredIt() {
+    idleArrivalMicros = toMicros(22);
+    observeFinding(8, FindingState.CONFIRMED, "");
+    rosterErrors.add(
+        new History.RosterError(
+            History.RosterError.Type.RUNNING_BUT_RETIRED, "idle", toMicros(-9), toMicros(-1)));
+    assertThat(findBrokenRules()).containsExactly(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+    rosterErrors.add(
+        new History.RosterError(
+            History.RosterError.Type.RUNNING_BUT_RETIRED, "idle", toMicros(-1), toMicros(22)));
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void requiresReportDespiteLateEmitterOfAnotherService() {
+    idleEmitterService = "synthetic";
+    idleArrivalMicros = toMicros(22);
+    observeFinding(20, FindingState.INCOMPLETE, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.TIMELY_CONFLICTS_ARE_DECIDED);
   }
 
   @Test
@@ -243,7 +280,7 @@ class PromiseCheckerTest {
     History history =
         new History(
             List.of(),
-            List.of(batch),
+            List.of(batch, createIdleBatch()),
             List.of(new History.Emission(7, new History.SecondCount(RACE_SECOND, emittedCount))),
             List.of(
                 new History.Conflict(
@@ -256,11 +293,22 @@ class PromiseCheckerTest {
                 .skip(Math.max(0, observations.size() - 1))
                 .map(History.Observation::finding)
                 .toList(),
-            List.of(sample),
+            List.of(
+                new History.StatusSample(
+                    0,
+                    EventCounts.ZERO,
+                    Map.of(
+                        EmitterStatus.formatId(8),
+                        new History.EmitterSample(EventCounts.ZERO, false, false)),
+                    256,
+                    List.of()),
+                sample),
             List.of(new History.CopyCount(BATCH_ID, diskCount)),
             List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)),
             List.of(new History.Lifetime(ORIGIN.instanceId(), 0, 0, killMicros, killMicros)),
-            leaks);
+            leaks,
+            withdrawnReports,
+            rosterErrors);
     return PromiseChecker.findViolations(Json.decodeValue(Json.encodeValue(history), History.class))
         .stream()
         .map(Violation::rule)
@@ -270,5 +318,28 @@ class PromiseCheckerTest {
 
   private static long toMicros(int secondsAfterRace) {
     return (RACE_SECOND + secondsAfterRace) * Micros.SECOND;
+  }
+
+  /** Returns the seal of a second emitter, which takes no part in the race. */
+  private History.SentBatch createIdleBatch() {
+    BatchHeader header =
+        new BatchHeader(
+            new BatchId(8, 0),
+            0,
+            0,
+            toMicros(4),
+            new Seal(toMicros(4), List.of(), false),
+            List.of(),
+            new EmitterLedger(0, 0, 0, 0, 0, 0),
+            List.of());
+    return new History.SentBatch(
+        header,
+        new Origin(8, idleEmitterService, "idle", "build"),
+        50,
+        List.of(),
+        List.of(),
+        toMicros(4),
+        idleArrivalMicros,
+        idleArrivalMicros);
   }
 }
