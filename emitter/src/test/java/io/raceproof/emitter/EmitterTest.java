@@ -61,7 +61,12 @@ class EmitterTest {
 
       assertThat(received).containsExactly(event);
       await().atMost(Duration.ofSeconds(30)).until(() -> emitter.getLedger().acknowledged() == 1);
-      new Socket(loopback, hello.probePort()).close();
+      for (int count = 0; count < 100; count++) {
+        try (Socket probe = new Socket(loopback, hello.probePort())) {
+          assertThat(new DataInputStream(probe.getInputStream()).readLong())
+              .isEqualTo(SampleEvents.ORIGIN.emitterId());
+        }
+      }
     }
     int probePort = hello.probePort();
     await()

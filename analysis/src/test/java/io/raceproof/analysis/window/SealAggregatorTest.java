@@ -92,6 +92,15 @@ class SealAggregatorTest {
   }
 
   @Test
+  void gapWithUnknownPatternsAffectsThoseOfItsService() {
+    Gap gap = new Gap(Gap.Cause.HOOK_FAILURE, 104 * SECOND, 104 * SECOND + 10, 0, Set.of(), true);
+    seals.addReceipt(createReceipt(4, new Seal(105 * SECOND, List.of(), false), List.of(gap)));
+    addBatches(0, 9);
+    assertEvidence(judgeSecond(104, PATTERN_ID, 110), Cause.GAP, 4, 4);
+    assertThat(judgeSecond(104, OTHER_PATTERN_ID, 110).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
   void evidenceNamesAMissingBatchBeforeManyGaps() {
     addBatches(0, 3);
     addBatches(5, 29);

@@ -59,6 +59,8 @@ public final class CandidatePipeline {
   private final Worker worker;
   private final CandidateAssembler assembler;
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
+  private final DelayedWitnesses delayed =
+      new DelayedWitnesses((witness, count) -> getQueue(witness).addWitness(witness, count));
   private boolean offering;
   private long nextJudgementMicros;
   private long nextRepeatMicros;
@@ -78,7 +80,7 @@ public final class CandidatePipeline {
   }
 
   public void addWitness(Witness witness, long occurrenceCount) {
-    getQueue(witness).addWitness(witness, occurrenceCount);
+    delayed.addWitness(witness, occurrenceCount, platform.scheduler().getWallMicros());
   }
 
   /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
@@ -110,6 +112,7 @@ public final class CandidatePipeline {
    * only near {@code deletedThroughMicros}.
    */
   public void advanceWitnesses(long deletedThroughMicros) {
+    delayed.releaseWitnesses(views.get());
     assembler.startLookups();
     int capacity = Math.min(MAX_OFFER_COUNT, MAX_ASSEMBLY_COUNT - assembler.getJobCount());
     if (offering || capacity <= 0 || getNowMicros() < nextJudgementMicros) {
@@ -203,7 +206,7 @@ public final class CandidatePipeline {
     return queues.values().stream()
         .filter(filter)
         .mapToLong(WitnessQueue::getEarliestStartMicros)
-        .reduce(assembler.getEarliestMicros(), Math::min);
+        .reduce(Math.min(assembler.getEarliestMicros(), delayed.getEarliestMicros()), Math::min);
   }
 
   private WitnessQueue getQueue(Witness witness) {

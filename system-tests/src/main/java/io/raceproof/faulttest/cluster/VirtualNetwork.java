@@ -154,9 +154,9 @@ public final class VirtualNetwork {
         add table ip %1$s
         flush table ip %1$s
         add chain ip %1$s loss { type filter hook prerouting priority 0; }
-        add rule ip %1$s loss iifname %1$s numgen random mod 100 < %2$d drop
+        add rule ip %1$s loss iifname %1$s %2$s drop
         """
-            .formatted(link, percent));
+            .formatted(link, percent == 100 ? "" : "numgen random mod 100 < " + percent));
   }
 
   private void addRule(List<String> rule) throws IOException {

@@ -1,0 +1,52 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.analysis.shard.WitnessListener;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Delays the witnesses that are found long after their windows were decided. Their batches may come
+ * from a retired or unknown emitter, and reach the shard before their receipts reopen those
+ * windows. Confined to the collector's thread.
+ */
+final class DelayedWitnesses {
+  /** A shard finds timely conflicts sooner than this after the coverage has passed them. */
+  private static final long MAX_TIMELY_MICROS = 3_000_000;
+
+  private record Delayed(Witness witness, long occurrenceCount, long foundMicros) {}
+
+  private final Deque<Delayed> delayed = new ArrayDeque<>();
+  private final WitnessListener listener;
+  private long coveredMicros;
+
+  DelayedWitnesses(WitnessListener listener) {
+    this.listener = listener;
+  }
+
+  void addWitness(Witness witness, long occurrenceCount, long wallMicros) {
+    if (witness.endMicros() < coveredMicros - MAX_TIMELY_MICROS) {
+      delayed.add(new Delayed(witness, occurrenceCount, wallMicros));
+    } else {
+      listener.onWitness(witness, occurrenceCount);
+    }
+  }
+
+  /** Passes on the witnesses whose batches {@code view} reflects. */
+  void releaseWitnesses(WindowView view) {
+    coveredMicros = view.coverage().throughMicros();
+    while (!delayed.isEmpty() && delayed.getFirst().foundMicros < coveredMicros) {
+      Delayed first = delayed.removeFirst();
+      listener.onWitness(first.witness, first.occurrenceCount);
+    }
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no witness is delayed. */
+  long getEarliestMicros() {
+    return delayed.stream()
+        .mapToLong(item -> item.witness.startMicros())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,34 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OccurrenceDeduplicatorTest {
+  private final TestLeader leader = new TestLeader();
+  private final Witness witness = Samples.createAnomaly(1);
+
+  @Test
+  void resentCountIsAddedOnceAlsoAcrossALeaderChange() throws IOException {
+    leader.submitWitness(witness);
+    offerCount(10, 1, 0);
+    offerCount(10, 1, 5000);
+    leader.startTerm();
+    offerCount(10, 1, 10_000);
+    // The first attempt of this count never arrived.
+    offerCount(3, 2, 1000);
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(13);
+  }
+
+  private void offerCount(long count, long countId, long ageMillis) throws IOException {
+    leader
+        .getService(CandidateSink.class)
+        .offerWitnesses(List.of(new WitnessOffer(witness, true, count, countId, ageMillis)));
+    leader.advanceSeconds(5);
+  }
+}

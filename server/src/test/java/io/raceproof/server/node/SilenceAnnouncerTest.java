@@ -1,0 +1,83 @@
+package io.raceproof.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.server.config.ServerConfiguration;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class SilenceAnnouncerTest {
+  private static final Instant LAST_SEAL = Instant.parse("2027-01-08T00:00:00Z");
+  private static final EmitterStatus EMITTER =
+      new EmitterStatus(
+          "00000000000000a1",
+          "cart",
+          "cart-1",
+          "build",
+          EmitterStatus.State.SILENT,
+          Instant.EPOCH,
+          LAST_SEAL,
+          null,
+          false,
+          false,
+          EventCounts.ZERO);
+
+  private Instant now = LAST_SEAL;
+  private final SilenceAnnouncer announcer =
+      new SilenceAnnouncer(new WebhookSender("http://node", () -> now), () -> now);
+
+  @Test
+  void announcesALastingSilenceUntilItIsAccepted() throws IOException {
+    List<String> texts = new CopyOnWriteArrayList<>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          texts.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("text").asText());
+          exchange.sendResponseHeaders(texts.size() == 1 ? 500 : 200, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      URI url = URI.create("http://127.0.0.1:" + receiver.getAddress().getPort());
+      runChecks(url, 3);
+      assertThat(texts).isEmpty();
+      assertThatThrownBy(() -> runChecks(url, 2)).hasMessageContaining("500");
+      runChecks(url, 10);
+    } finally {
+      receiver.stop(0);
+    }
+    assertThat(texts)
+        .hasSize(2)
+        .allSatisfy(
+            text ->
+                assertThat(text)
+                    .contains("keys of cart", "`raceproof emitters retire 00000000000000a1`"));
+  }
+
+  private void runChecks(URI url, int checkCount) throws IOException {
+    ClusterStatus status =
+        Json.MAPPER.convertValue(
+            Map.of("emitters", List.of(EMITTER), "nodes", List.of()), ClusterStatus.class);
+    for (int count = 0; count < checkCount; count++) {
+      now = now.plusSeconds(10);
+      announcer.announceIfDue(
+          new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status);
+    }
+  }
+}
