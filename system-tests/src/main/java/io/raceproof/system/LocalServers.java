@@ -78,8 +78,7 @@ public final class LocalServers {
   public static SqlIdentity createIdentity(String product) {
     return new SqlIdentity(
         product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
-        "127.0.0.1",
-        1,
+        "127.0.0.1:1",
         "shop");
   }
 

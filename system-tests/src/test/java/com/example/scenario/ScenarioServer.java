@@ -30,6 +30,7 @@ public final class ScenarioServer {
             handler.runScenario(path[1], path[1] + ":" + path[2]);
             exchange.sendResponseHeaders(204, -1);
           } catch (Exception e) {
+            System.getLogger("scenarios").log(System.Logger.Level.ERROR, "the scenario failed", e);
             throw new IOException(e);
           }
         });

@@ -41,7 +41,12 @@ public final class Hooks {
           Hook.forLibrary("jedis", ROOT + "jedis", "redis.clients.jedis."),
           Hook.forLibrary("redisson", ROOT + "redisson", "org.redisson."),
           Hook.forLibrary(
-              "lettuce", ROOT + "lettuce", "io.lettuce.core.protocol.", "io.lettuce.core.pubsub."),
+              "lettuce",
+              ROOT + "lettuce",
+              "io.lettuce.core.protocol.",
+              "io.lettuce.core.pubsub.",
+              "io.lettuce.core.cluster.",
+              "io.lettuce.core.master"),
           Hook.forLibrary(
               "jdk-http-server",
               ROOT + "jdkserver",

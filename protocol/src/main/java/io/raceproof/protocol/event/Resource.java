@@ -6,7 +6,7 @@ import io.raceproof.protocol.codec.Hashing;
  * A unit of shared state.
  *
  * @param store the store's identity, equal for every client of it, such as {@code
- *     redis://10.0.0.5:6379/0}
+ *     redis://8371b4fb1155b71f/0}
  * @param key a Redis key, or a SQL row or predicate
  * @param field a hash field, set member or column; empty for the whole key
  */
@@ -16,6 +16,13 @@ public record Resource(String store, String key, String field) {
    * accesses; replay orders them like any others.
    */
   public static final String LOCK_FIELD = "(lock holder)";
+
+  /**
+   * Returns the part of an identity {@code store} that all shards share and no failover changes.
+   */
+  public static String omitServer(String store) {
+    return store.replaceFirst("://[^/]*", "://");
+  }
 
   public boolean isLock() {
     return field.equals(LOCK_FIELD);

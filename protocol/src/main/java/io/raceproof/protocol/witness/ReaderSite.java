@@ -12,9 +12,16 @@ import java.util.List;
  *     more with each operation of its run
  */
 public record ReaderSite(long id, String store, KeyTemplate keys, int rank) {
+  public ReaderSite {
+    store = Resource.omitServer(store);
+  }
+
   public boolean usesAny(List<Resource> resources) {
     return resources.stream()
-        .anyMatch(resource -> resource.store().equals(store) && keys.matches(resource.key()));
+        .anyMatch(
+            resource ->
+                keys.matches(resource.key())
+                    && Resource.omitServer(resource.store()).equals(store));
   }
 
   public ReaderSite withKeys(KeyTemplate replacement) {

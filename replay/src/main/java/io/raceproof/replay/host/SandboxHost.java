@@ -14,9 +14,10 @@ import io.raceproof.sandbox.testbed.LocalTestbed;
 import io.raceproof.sandbox.testbed.ProcessPool;
 import io.raceproof.sandbox.testbed.SandboxLog;
 import io.raceproof.sandbox.testbed.ServiceCheck;
-import io.raceproof.sandbox.testbed.StoreRelocation;
 import io.raceproof.sandbox.testbed.TestbedSettings;
 import io.raceproof.stores.api.StoreEnvironment;
+import io.raceproof.stores.api.StoreNames;
+import io.raceproof.stores.api.StoreRelocation;
 import io.raceproof.stores.api.StoreSet;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -145,22 +146,19 @@ public final class SandboxHost {
   }
 
   private Verdict replayWithRelocation(
-      Candidate recorded, BiFunction<Candidate, ReaderSource, Verdict> replay) {
-    Candidate candidate = recorded;
-    ReaderSource readers = workerReaders;
+      Candidate candidate, BiFunction<Candidate, ReaderSource, Verdict> replay) {
     for (int relocationCount = 0; relocationCount <= MAX_RELOCATION_COUNT; relocationCount++) {
       try {
-        return replay.apply(candidate, readers);
-      } catch (StoreRelocation relocation) {
-        try {
-          candidate = relocation.applyTo(candidate);
-          readers = relocation.applyTo(readers);
-        } catch (SandboxException e) {
-          return e.toVerdict();
+        if (stores.beginJob(candidate.traces())) {
+          testbed.getProcessPool().stopProcesses();
         }
+        return replay.apply(
+            candidate, keys -> StoreNames.renameExamples(workerReaders.findReaders(keys), keys));
+      } catch (StoreRelocation relocation) {
+        SandboxLog.printLine("host", relocation);
       } catch (SandboxException e) {
         return e.toVerdict();
-      } catch (UncheckedIOException e) {
+      } catch (IOException | UncheckedIOException e) {
         return new Verdict.Inconclusive(
             "a private store failed: " + e.getMessage(), "run `raceproof doctor`");
       } catch (RuntimeException e) {
@@ -171,8 +169,10 @@ public final class SandboxHost {
       }
     }
     return new Verdict.Inconclusive(
-        "the catalog's services reach one recorded store at several addresses",
-        "give every service the same address for that store");
+        "more than "
+            + MAX_RELOCATION_COUNT
+            + " store addresses differ between the catalog and production",
+        "give the catalog's services production's addresses");
   }
 
   private void enforceMemoryLimit(TestbedSettings settings) {

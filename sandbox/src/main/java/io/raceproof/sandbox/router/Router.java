@@ -17,7 +17,9 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class Router {
   private final CallHandler callHandler;
   private final Executor threads;
   private final TlsTerminator tlsTerminator;
+  private final Map<InetSocketAddress, StoreAddress> plaintextStores = new ConcurrentHashMap<>();
   private final NameTable names = new NameTable();
   private final Map<InetSocketAddress, Integer> loopbackPorts = new HashMap<>();
 
@@ -43,8 +46,15 @@ public final class Router {
   public synchronized void addRoute(StoreRoute route) {
     StoreAddress address = route.address();
     address.hostNames().forEach(name -> names.addName(name, address.host()));
-    loopbackPorts.put(
-        InetSocketAddress.createUnresolved(address.host(), address.port()), route.privatePort());
+    // A SQL server speaks first or negotiates TLS itself. Other clients may need TLS terminated.
+    if (address.protocol() == Protocol.SQL) {
+      addPlaintextStore(address);
+    }
+  }
+
+  private void addPlaintextStore(StoreAddress address) {
+    plaintextStores.put(
+        InetSocketAddress.createUnresolved(address.host(), address.port()), address);
   }
 
   /** Routes the address of {@code pending} to a private server that is ready for it. */
@@ -66,6 +76,10 @@ public final class Router {
    */
   public synchronized int routeConnection(String address, int port) throws IOException {
     InetSocketAddress key = InetSocketAddress.createUnresolved(address, port);
+    StoreAddress store = plaintextStores.get(key);
+    if (store != null) {
+      return stores.routeConnection(store);
+    }
     Integer loopbackPort = loopbackPorts.get(key);
     if (loopbackPort == null) {
       loopbackPort =
@@ -98,11 +112,13 @@ public final class Router {
     } else if (protocol == Protocol.RABBITMQ) {
       new AmqpTransport().serveConnection(input, socket.getOutputStream());
     } else if (StoreDrivers.findDriver(protocol).isPresent()) {
-      StoreRoute route =
-          stores.startStore(
-              new StoreAddress(
-                  protocol, destination.address(), destination.port(), destination.hostNames()));
-      relayConnection(input, socket, route.privatePort());
+      StoreAddress address =
+          new StoreAddress(
+              protocol, destination.address(), destination.port(), destination.hostNames());
+      if (!(socket instanceof SSLSocket)) {
+        addPlaintextStore(address);
+      }
+      relayConnection(input, socket, stores.routeConnection(address));
     }
   }
 

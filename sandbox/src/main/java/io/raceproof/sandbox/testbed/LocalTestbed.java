@@ -40,10 +40,13 @@ public final class LocalTestbed implements Testbed {
   private final Router router;
   private final Stepper stepper;
   private Set<Origin> origins = Set.of();
-  private volatile RunState run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId);
+  private final StoreSet stores;
+  private volatile RunState run;
 
   public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
 
+    this.stores = stores;
+    run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId, stores);
     Executor threads = Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-io"));
     pool = new ProcessPool(settings);
     directory = new ServiceDirectory(settings.catalog());
@@ -149,7 +152,7 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public void beginRun(List<Trace> recordedTraces, Perturbation perturbation) {
-    run = new RunState(recordedTraces, perturbation, waits::allocateGateId);
+    run = new RunState(recordedTraces, perturbation, waits::allocateGateId, stores);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
       process.requireAlive();
@@ -268,7 +271,7 @@ public final class LocalTestbed implements Testbed {
     }
     stepper.finishRun().forEach(ServiceProcess::kill);
     run.listCalls().forEach(call -> call.fail(Completion.FAILED));
-    run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId);
+    run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId, stores);
     startMissingProcesses();
   }
 

@@ -117,6 +117,10 @@ public final class ProcessPool {
     }
   }
 
+  public synchronized void stopProcesses() {
+    processes.values().forEach(ServiceProcess::kill);
+  }
+
   /** Returns the number of processes launched so far. */
   public synchronized long countLaunches() {
     return nextProcessKey;

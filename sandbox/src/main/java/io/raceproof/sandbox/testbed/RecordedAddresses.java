@@ -7,7 +7,8 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.stores.api.StoreRelocation;
+import io.raceproof.stores.api.StoreSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,12 @@ import java.util.stream.Collectors;
  * comparing a live operation with the same operation as recorded. Covers one run. Thread-safe.
  */
 final class RecordedAddresses {
+  private final StoreSet stores;
   private final List<Event> recordedEvents;
   private final Map<String, String> callTargets = new ConcurrentHashMap<>();
 
-  RecordedAddresses(List<Trace> recordedTraces) {
+  RecordedAddresses(List<Trace> recordedTraces, StoreSet stores) {
+    this.stores = stores;
     recordedEvents = recordedTraces.stream().flatMap(trace -> trace.events().stream()).toList();
   }
 
@@ -60,9 +63,7 @@ final class RecordedAddresses {
             .toList();
     List<Event> sameStep =
         sameCommands.stream().filter(event -> event.getId().equals(command.getId())).toList();
-    checkAuthorities(
-        listAuthorities(sameStep.isEmpty() ? sameCommands : sameStep),
-        listAuthorities(List.of(command)));
+    stores.checkAddresses(sameStep.isEmpty() ? sameCommands : sameStep, List.of(command));
   }
 
   /** Throws {@link StoreRelocation} if {@code origin}'s deliveries came from another address. */
@@ -71,35 +72,18 @@ final class RecordedAddresses {
         .collect(Collectors.groupingBy(poll -> poll.operation().protocol()))
         .forEach(
             (protocol, livePolls) ->
-                checkAuthorities(
-                    listAuthorities(
-                        recordedEvents.stream()
-                            .filter(
-                                event ->
-                                    event.kind() == EventKind.ENTRY
-                                        && event.origin().equals(origin))
-                            .filter(event -> event.operation().protocol() == protocol)
-                            .toList()),
-                    listAuthorities(livePolls)));
+                stores.checkAddresses(
+                    recordedEvents.stream()
+                        .filter(
+                            event ->
+                                event.kind() == EventKind.ENTRY && event.origin().equals(origin))
+                        .filter(event -> event.operation().protocol() == protocol)
+                        .toList(),
+                    livePolls));
   }
 
-  private static void checkAuthorities(List<String> recorded, List<String> live) {
-    if (recorded.size() == 1 && live.size() == 1 && !recorded.equals(live)) {
-      throw new StoreRelocation(recorded.get(0), live.get(0));
-    }
-  }
-
-  private static List<String> listAuthorities(List<Event> storeEvents) {
-    return storeEvents.stream()
-        .map(Event::operation)
-        .flatMap(
-            operation ->
-                StoreDrivers.findDriver(operation.protocol())
-                    .map(driver -> driver.getAddress(operation))
-                    .stream())
-        .map(address -> address.host() + ":" + address.port())
-        .distinct()
-        .toList();
+  Event renameStores(Event event) {
+    return stores.renameStores(event);
   }
 
   private static String describeRoute(Event call) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.stores.api.StoreSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,10 +37,14 @@ final class RunState {
   private long progressCount;
   private long arrivalCount;
 
-  RunState(List<Trace> recordedTraces, Perturbation perturbation, LongSupplier gateIds) {
+  RunState(
+      List<Trace> recordedTraces,
+      Perturbation perturbation,
+      LongSupplier gateIds,
+      StoreSet stores) {
     this.gateIds = gateIds;
     values = new ValueSupplier(recordedTraces, perturbation);
-    addresses = new RecordedAddresses(recordedTraces);
+    addresses = new RecordedAddresses(recordedTraces, stores);
   }
 
   ValueSupplier getValues() {
@@ -144,19 +149,20 @@ final class RunState {
     return progressCount;
   }
 
-  /** Gives {@code event} the recorded origin and, for a call, the recorded address. */
+  /** Gives {@code event} the recorded origin, and the recorded address or store identity. */
   Event translateEvent(ServiceProcess process, Event event) {
     Origin origin = Objects.requireNonNullElse(process.getOrigin(), event.origin());
     Operation operation =
         event.kind() == EventKind.CALL ? addresses.translateCall(event) : event.operation();
-    return new Event(
-        event.kind(),
-        origin,
-        event.site(),
-        event.position(),
-        event.task(),
-        operation,
-        event.accesses(),
-        event.messages());
+    return addresses.renameStores(
+        new Event(
+            event.kind(),
+            origin,
+            event.site(),
+            event.position(),
+            event.task(),
+            operation,
+            event.accesses(),
+            event.messages()));
   }
 }

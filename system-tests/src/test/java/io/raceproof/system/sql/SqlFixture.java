@@ -3,9 +3,12 @@ package io.raceproof.system.sql;
 import io.raceproof.agent.hook.jdbc.JdbcRecorder;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRoute;
+import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.system.LocalServers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,8 +97,23 @@ public abstract class SqlFixture {
   List<Event> recordRequest(Connection connection, String... statements) {
     recorder.setRedaction(connection.equals(production));
     return recorder.recordCommands(() -> execute(connection, statements)).stream()
-        .map(event -> event.withOperation(event.operation().withTarget(identity.toString())))
+        .map(event -> event.withOperation(relocateOperation(event.operation())))
         .toList();
+  }
+
+  private Operation relocateOperation(Operation operation) {
+    SqlSession session = SqlSession.fromBytes(operation.seedHints());
+    return new Operation(
+        operation.protocol(),
+        identity.toString(),
+        operation.request(),
+        operation.response(),
+        operation.completion(),
+        new SqlSession(
+                session.server().withRoute(SqlRoute.DIRECT),
+                session.transactionId(),
+                session.snapshotReads())
+            .toBytes());
   }
 
   static List<String> describeAccesses(Event event) {

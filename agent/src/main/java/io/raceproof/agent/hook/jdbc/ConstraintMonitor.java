@@ -108,6 +108,7 @@ final class ConstraintMonitor {
     try (Activation ignored = Tracer.suppress();
         Connection connection = connector.call()) {
       connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
+      SqlEndpoint.of(schema.identity).refreshTarget(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
     } catch (Exception | LinkageError failure) {
       constraints = SchemaConstraints.UNKNOWN;

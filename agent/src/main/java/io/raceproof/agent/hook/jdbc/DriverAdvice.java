@@ -6,12 +6,14 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -46,16 +48,18 @@ final class DriverAdvice {
     SqlSession session =
         new SqlSession(
             new SqlSession.Server(url.host(), url.product(), "", List.of(), 0), 0, false);
-    AgentRuntime.getBackend()
-        .prepareStore(
-            new Operation(
-                Protocol.SQL,
-                url.resolveIdentity().toString(),
-                Bytes.EMPTY,
-                Bytes.EMPTY,
-                Completion.PENDING,
-                session.toBytes()));
-    return url.toSandboxUrl();
+    Operation pending =
+        new Operation(
+            Protocol.SQL,
+            url.resolveIdentity().toString(),
+            Bytes.EMPTY,
+            Bytes.EMPTY,
+            Completion.PENDING,
+            session.toBytes());
+    AgentRuntime.getBackend().prepareStore(pending);
+    Operation resolved =
+        Objects.requireNonNullElse(AgentRuntime.getBackend().executeOperation(pending), pending);
+    return url.toSandboxUrl(SqlIdentity.valueOf(resolved.target()).database());
   }
 
   @Advice.After(

@@ -61,12 +61,11 @@ record JdbcUrl(String product, String host, int port, String database, String qu
             .orElseThrow();
     return new SqlIdentity(
         product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
-        address,
-        port,
+        address + ":" + port,
         database);
   }
 
-  String toSandboxUrl() {
+  String toSandboxUrl(String privateDatabase) {
     String options =
         Stream.concat(
                 Stream.of(query.split("&", -1)).filter(JdbcUrl::appliesInSandbox),
@@ -80,7 +79,7 @@ record JdbcUrl(String product, String host, int port, String database, String qu
         + ":"
         + port
         + "/"
-        + URLEncoder.encode(database, StandardCharsets.UTF_8)
+        + URLEncoder.encode(privateDatabase, StandardCharsets.UTF_8)
         + (options.isEmpty() ? "" : "?" + options);
   }
 }

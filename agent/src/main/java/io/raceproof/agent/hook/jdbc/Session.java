@@ -34,7 +34,11 @@ final class Session {
   private final Connection connection;
   private final @Nullable Callable<Connection> connector;
   private boolean schemaChanged;
+  private final SqlEndpoint endpoint;
+
+  /** The URL's address, and the current database. */
   private SqlIdentity identity;
+
   private SqlSession.Server server;
   private boolean snapshotByDefault;
   private boolean snapshotReads;
@@ -49,12 +53,14 @@ final class Session {
     Templates.preloadParser();
     this.connection = connection;
     identity = url.resolveIdentity();
+    endpoint = SqlEndpoint.of(identity);
     server = ServerProbe.probeServer(connection, url);
     snapshotByDefault =
         server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
     snapshotReads = snapshotByDefault;
     this.connector = connector;
     if (connector != null) {
+      endpoint.refreshTarget(connection);
       ConstraintMonitor.updateConnector(identity, connector);
       var unused = ConstraintMonitor.getMonitor(identity, server.schema(), connector);
     }
@@ -75,7 +81,7 @@ final class Session {
     } else if (value instanceof String database
         && setterName.equals("setCatalog")
         && identity.dialect() == SqlDialect.MYSQL) {
-      identity = new SqlIdentity(identity.dialect(), identity.host(), identity.port(), database);
+      identity = identity.withDatabase(database);
     } else if (value instanceof String schema && setterName.equals("setSchema")) {
       server =
           new SqlSession.Server(
@@ -223,10 +229,16 @@ final class Session {
   }
 
   private SqlCommand createCommand(Kind kind, @Nullable SchemaConstraints constraints) {
+    SqlEndpoint.Target target = endpoint.getTarget();
     return new SqlCommand(
-        identity,
+        identity.equals(endpoint.getAddress())
+            ? target.identity()
+            : target.identity().withDatabase(identity.database()),
         new SqlSession(
-            server, transaction == null ? 0 : transaction.getId(), snapshotReads, constraints),
+            server.withRoute(target.route()),
+            transaction == null ? 0 : transaction.getId(),
+            snapshotReads,
+            constraints),
         kind);
   }
 

@@ -82,7 +82,7 @@ final class ConnectionAdvice {
     JedisSession session =
         AgentRuntime.getBackend().isReplay() ? null : JedisSession.findSession(input);
     if (session != null) {
-      session.readProbeReply(connection);
+      session.readProbeReplies(connection);
     }
     return session;
   }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jedis;
 
+import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
@@ -77,6 +78,7 @@ final class JedisSession {
     // Queued first: replies must stay aligned even if the rest of this method fails.
     SentCommand sent = new SentCommand();
     unanswered.add(sent);
+    sendProbe(sent, session.createIdentityProbe(command));
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
     if (subscribed) {
@@ -87,11 +89,14 @@ final class JedisSession {
     }
     sent.call = call;
     call.passGate().join();
-    RedisCommand probe = call.getProbe();
+    sendProbe(sent, call.getProbe());
+  }
+
+  private void sendProbe(SentCommand sent, @Nullable Probe probe) {
     if (probe != null) {
       try {
-        output.write(probe.toBytes().unwrap());
-        sent.probeUnanswered = true;
+        output.write(probe.command().toBytes().unwrap());
+        sent.probes = sent.probes.isEmpty() ? List.of(probe) : List.of(sent.probes.get(0), probe);
       } catch (IOException e) {
         closeSocket();
       }
@@ -108,13 +113,21 @@ final class JedisSession {
     }
   }
 
-  /** Consumes the probe's reply that precedes the reply which Jedis is about to read. */
-  void readProbeReply(Connection connection) {
+  /** Consumes the probes' replies that precede the reply which Jedis is about to read. */
+  void readProbeReplies(Connection connection) {
     SentCommand next = unanswered.peek();
-    if (next == null || next.call == null || !next.probeUnanswered) {
-      return;
+    if (next != null && !next.probes.isEmpty()) {
+      List<Probe> probes = next.probes;
+      next.probes = List.of();
+      // All replies are read first, so that a failing listener cannot leave one in the stream.
+      List<RedisValue> replies = probes.stream().map(probe -> readProbeReply(connection)).toList();
+      for (int index = 0; index < probes.size(); index++) {
+        probes.get(index).onReply().accept(replies.get(index));
+      }
     }
-    next.probeUnanswered = false;
+  }
+
+  private RedisValue readProbeReply(Connection connection) {
     readingProbeReply = true;
     Object reply;
     try {
@@ -128,7 +141,7 @@ final class JedisSession {
     } finally {
       readingProbeReply = false;
     }
-    next.call.completeProbe(JedisInternals.convertReply(reply));
+    return JedisInternals.convertReply(reply);
   }
 
   void endRead(@Nullable Object reply, @Nullable Throwable failure) {
@@ -196,6 +209,8 @@ final class JedisSession {
 
   private static final class SentCommand {
     @Nullable RedisCall call;
-    boolean probeUnanswered;
+
+    /** The unanswered probes: at most one for the identity and one for the pre-image. */
+    List<Probe> probes = List.of();
   }
 }

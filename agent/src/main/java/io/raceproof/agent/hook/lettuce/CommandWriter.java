@@ -5,12 +5,16 @@ import io.lettuce.core.protocol.DefaultEndpoint;
 import io.lettuce.core.protocol.RedisCommand;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.Issuer;
+import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.stores.redis.model.RedisValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Begins each command's call, adds its probe, and in replay mode defers it to its gate.
@@ -27,6 +31,9 @@ final class CommandWriter {
 
   /** The handshake selects the URI's database without passing through the endpoint. */
   static void observeHandshake(Object endpoint, RedisCommand<?, ?, ?> command) {
+    if (command.getType() == CommandType.SELECT || command.getType().toString().equals("HELLO")) {
+      getSession(endpoint).allowKeylessCommands();
+    }
     if (command.getType() == CommandType.SELECT) {
       getSession(endpoint).selectDatabase((int) LettuceCommands.convertCommand(command).getLong(0));
     }
@@ -44,14 +51,13 @@ final class CommandWriter {
     for (RedisCommand<Object, Object, ?> command : commands) {
       // Lettuce writes a command again after a failed write.
       RedisCall call =
-          PendingReplies.isPending(command)
-              ? null
-              : session.beginCommand(LettuceCommands.convertCommand(command));
+          PendingReplies.isPending(command) ? null : beginCall(session, command, batch);
       CompletableFuture<Void> gate = CompletableFuture.allOf();
       if (call != null) {
-        PendingReplies.expectReply(command, call::completeCall, call::failCall);
+        PendingReplies.expectReply(
+            command, reply -> completeCall(command, call, reply), call::failCall);
         gate = call.passGate();
-        addProbe(call, batch);
+        addProbe(call.getProbe(), batch);
       }
       batch.add(command);
       if (replay) {
@@ -65,11 +71,31 @@ final class CommandWriter {
     return replay;
   }
 
-  private static void addProbe(RedisCall call, InterceptedBatch batch) {
-    var probe = call.getProbe();
+  private static @Nullable RedisCall beginCall(
+      RedisSession session, RedisCommand<?, ?, ?> command, InterceptedBatch batch) {
+    var converted = LettuceCommands.convertCommand(command);
+    if (command.getClass().getName().equals("io.lettuce.core.cluster.ClusterCommand")) {
+      session.allowKeylessCommands();
+    }
+    addProbe(session.createIdentityProbe(converted), batch);
+    Issuer issuer = RoutingAdvice.takeIssuer(command);
+    return issuer == null
+        ? session.beginCommand(converted)
+        : issuer.beginCommand(session, converted);
+  }
+
+  private static void completeCall(
+      RedisCommand<?, ?, ?> command, RedisCall call, RedisValue reply) {
+    if (RedisSession.isRedirection(reply)) {
+      RoutingAdvice.saveIssuer(command, call.getIssuer());
+    }
+    call.completeCall(reply);
+  }
+
+  private static void addProbe(@Nullable Probe probe, InterceptedBatch batch) {
     if (probe != null) {
-      RedisCommand<Object, Object, ?> command = LettuceCommands.createCommand(probe);
-      PendingReplies.expectReply(command, call::completeProbe, completion -> {});
+      RedisCommand<Object, Object, ?> command = LettuceCommands.createCommand(probe.command());
+      PendingReplies.expectReply(command, probe.onReply(), completion -> {});
       batch.add(command);
     }
   }

@@ -37,7 +37,7 @@ final class CommandCall implements RedisCall, ContentSource {
   private final RedisEndpoint endpoint;
   private final RedisRequest request;
   private final Command step;
-  private final long siteId;
+  private final Site site;
   private final @Nullable RedisCommand probe;
   private final @Nullable Bytes listedPattern;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
@@ -45,6 +45,7 @@ final class CommandCall implements RedisCall, ContentSource {
   private @Nullable RedisValue reply;
   private Completion completion = Completion.PENDING;
   private long replyBytes;
+  private String store;
 
   private CommandCall(
       RedisEndpoint endpoint,
@@ -53,14 +54,15 @@ final class CommandCall implements RedisCall, ContentSource {
       boolean mayProbe,
       @Nullable Site knownSite) {
     this.endpoint = endpoint;
+    store = endpoint.getStore();
     this.request = request;
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
     listedPattern = KeyListings.trackPattern(task, command);
-    Site site =
+    site =
         knownSite != null
             ? knownSite
             : Tracer.captureSite(task, command == null ? "EXEC" : command.name());
-    siteId = site.id();
+
     probe =
         mayProbe && command != null ? PreImageSampler.sampleProbe(endpoint, site, command) : null;
     step =
@@ -81,7 +83,7 @@ final class CommandCall implements RedisCall, ContentSource {
   private static long[] hashKeys(RedisEndpoint endpoint, RedisRequest request) {
     return request.commands().stream()
         .flatMap(command -> CommandTable.findKeys(command).stream())
-        .mapToLong(key -> RedisClassifier.createResource(endpoint.store(), key).hashKey())
+        .mapToLong(key -> RedisClassifier.createResource(endpoint.getStore(), key).hashKey())
         .toArray();
   }
 
@@ -101,17 +103,21 @@ final class CommandCall implements RedisCall, ContentSource {
   }
 
   @Override
-  public @Nullable RedisCommand getProbe() {
-    return probe;
+  public @Nullable Probe getProbe() {
+    return probe == null ? null : new Probe(probe, this::completeProbe);
   }
 
   @Override
-  public void completeProbe(RedisValue probeReply) {
+  public Issuer getIssuer() {
+    return new Issuer(step.getTask(), site, 0);
+  }
+
+  private void completeProbe(RedisValue probeReply) {
     if (probeReply instanceof RedisValue.ErrorReply error) {
       PreImageSampler.reportRefusal(endpoint, error);
     } else if (probeReply instanceof RedisValue.Int) {
       probedTtlMillis = probeReply.asLong();
-      PreImageSampler.recordTtl(siteId, probedTtlMillis);
+      PreImageSampler.recordTtl(site.id(), probedTtlMillis);
     } else {
       preImage = copyValue(probeReply);
     }
@@ -119,6 +125,10 @@ final class CommandCall implements RedisCall, ContentSource {
 
   @Override
   public void completeCall(RedisValue receivedReply) {
+    if (RedisSession.isRedirection(receivedReply)) {
+      discardCall();
+      return;
+    }
     reply = copyValue(receivedReply);
     endCall(Completion.REPLIED);
   }
@@ -144,17 +154,12 @@ final class CommandCall implements RedisCall, ContentSource {
             ScriptCache.findScripts(request, redaction),
             redaction.redactPreImage(preImage),
             probedTtlMillis == 0
-                ? PreImageSampler.estimateTtlMillis(siteId)
+                ? PreImageSampler.estimateTtlMillis(site.id())
                 : Math.max(0, probedTtlMillis));
     Bytes response = redactedReply == null ? Bytes.EMPTY : Resp.encodeValue(redactedReply);
     return new EventContent(
         new Operation(
-            Protocol.REDIS,
-            endpoint.store(),
-            redactedRequest.toBytes(),
-            response,
-            completion,
-            hints),
+            Protocol.REDIS, store, redactedRequest.toBytes(), response, completion, hints),
         listAccesses(
             redactedRequest,
             effects,
@@ -175,15 +180,16 @@ final class CommandCall implements RedisCall, ContentSource {
 
   private List<Access> listAccesses(
       RedisRequest recorded, List<KeyEffect> effects, @Nullable Bytes pattern) {
-    List<Access> accesses = RedisClassifier.listAccesses(endpoint.store(), recorded, effects);
+    List<Access> accesses = RedisClassifier.listAccesses(store, recorded, effects);
     return pattern == null
         ? accesses
         : KeyListings.addAccesses(
-            RedisClassifier.createResource(endpoint.store(), pattern), recorded, accesses);
+            RedisClassifier.createResource(store, pattern), recorded, accesses);
   }
 
   private void endCall(Completion outcome) {
     completion = outcome;
+    store = endpoint.getStore();
     // The task's next step needs its locks at once.
     if (RedisClassifier.mayAcquireLock(request) || step.getTask().holdsLock()) {
       updateLocks();

@@ -50,7 +50,7 @@ final class PreImageSampler {
       budget = current;
     }
     boolean sampled =
-        RETRY_SECONDS.getOrDefault(endpoint.address(), 0L) <= second
+        RETRY_SECONDS.getOrDefault(endpoint.getAddress(), 0L) <= second
             && current.countsBySite.merge(siteHash, 1, Integer::sum)
                 <= (opaque ? OPAQUE_READS_PER_SECOND : OTHER_COMMANDS_PER_SECOND);
     if (!sampled) {
@@ -77,10 +77,10 @@ final class PreImageSampler {
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
-    if (error.message().startsWith("MOVED ") || error.message().startsWith("ASK ")) {
+    if (RedisSession.isRedirection(error)) {
       return;
     }
-    RETRY_SECONDS.put(endpoint.address(), budget.second + REFUSAL_BACKOFF_SECONDS);
+    RETRY_SECONDS.put(endpoint.getAddress(), budget.second + REFUSAL_BACKOFF_SECONDS);
     AgentRuntime.getBackend()
         .countUnwatched("redis", "pre-image probe refused: " + error.message().split(" ", 2)[0]);
   }

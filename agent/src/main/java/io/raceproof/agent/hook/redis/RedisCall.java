@@ -1,7 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +17,14 @@ public interface RedisCall {
   boolean isPoll();
 
   /** Returns the command to send immediately before this one, if any. */
-  default @Nullable RedisCommand getProbe() {
+  default @Nullable Probe getProbe() {
     return null;
   }
 
-  default void completeProbe(RedisValue reply) {}
+  /** Returns null for a poll. */
+  default @Nullable Issuer getIssuer() {
+    return null;
+  }
 
   void completeCall(RedisValue reply);
 

@@ -11,38 +11,68 @@ import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.List;
 
-/**
- * The database that a connection addresses.
- *
- * @param store the store identity
- * @param hints the seed hints of a command without a script or a pre-image
- */
-record RedisEndpoint(
-    InetSocketAddress address, String store, RedisSeedHints hints, Bytes encodedHints) {
-  static RedisEndpoint of(InetSocketAddress address, int database) {
+/** The database that a connection addresses. Thread-safe. */
+final class RedisEndpoint {
+  private final InetSocketAddress address;
+  private final int database;
+  private final ServerIdentity server;
+
+  /** The seed hints of a command without a script, a pre-image or a time to live. */
+  private final RedisSeedHints hints;
+
+  private final Bytes encodedHints;
+  private volatile CachedStore cachedStore = new CachedStore("", "");
+
+  RedisEndpoint(InetSocketAddress address, int database) {
+    this.address = address;
+    this.database = database;
     String name = address.getHostString();
     String host = address.isUnresolved() ? name : address.getAddress().getHostAddress();
     boolean loopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-    RedisSeedHints hints =
+    hints =
         new RedisSeedHints(
             name.equals(host) ? "" : name,
             List.of(),
             RedisValue.Nil.INSTANCE,
             loopback ? LocalNetwork.ID : 0,
-            0);
-    String store = new RedisIdentity(host, address.getPort(), database).toString();
-    return new RedisEndpoint(address, store, hints, hints.toBytes());
+            0,
+            host + ":" + address.getPort());
+    encodedHints = hints.toBytes();
+    server = ServerIdentity.of(hints.address());
+  }
+
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  ServerIdentity getServer() {
+    return server;
+  }
+
+  /** Returns the store identity, which is final for a command once its reply has arrived. */
+  String getStore() {
+    String name = server.getName();
+    CachedStore cached = cachedStore;
+    if (!cached.serverName.equals(name)) {
+      cached = new CachedStore(name, new RedisIdentity(name, database).toString());
+      cachedStore = cached;
+    }
+    return cached.store;
   }
 
   /** Returns an operation on this database that has no response. */
   Operation createOperation(Bytes request, Completion completion) {
-    return new Operation(Protocol.REDIS, store, request, Bytes.EMPTY, completion, encodedHints);
+    return new Operation(
+        Protocol.REDIS, getStore(), request, Bytes.EMPTY, completion, encodedHints);
   }
 
   Bytes encodeHints(List<Bytes> scripts, RedisValue preImage, long ttlMillis) {
     return ttlMillis == 0 && scripts.isEmpty() && preImage.isNil()
         ? encodedHints
-        : new RedisSeedHints(hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis)
+        : new RedisSeedHints(
+                hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis, hints.address())
             .toBytes();
   }
+
+  private record CachedStore(String serverName, String store) {}
 }

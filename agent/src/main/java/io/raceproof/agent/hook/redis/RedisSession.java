@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,23 +26,68 @@ import org.jspecify.annotations.Nullable;
  * transaction. Thread-safe.
  */
 public final class RedisSession {
+  /** The commands without a key that a sharding proxy answers itself. */
+  private static final Set<String> PROXY_COMMANDS = Set.of("AUTH", "PING", "QUIT", "COMMAND");
+
   private @Nullable RedisEndpoint endpoint;
   private int database;
   private @Nullable List<RedisCommand> queuedCommands;
   private List<Bytes> watchedKeys = List.of();
   private boolean probesSafe = true;
+  private long identityProbeSecond;
+  private boolean pooled;
+  private boolean sendsKeylessCommands;
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
-      endpoint = RedisEndpoint.of(inet, database);
+      endpoint = new RedisEndpoint(inet, database);
     }
   }
 
   public synchronized void selectDatabase(int index) {
     database = index;
     if (endpoint != null) {
-      setAddress(endpoint.address());
+      setAddress(endpoint.getAddress());
     }
+  }
+
+  /** Notes that the client's own handshake or discovery sends the server commands without a key. */
+  public synchronized void allowKeylessCommands() {
+    sendsKeylessCommands = true;
+  }
+
+  /**
+   * Returns the probe for the server's identity that is due ahead of {@code command}, if any. Must
+   * precede {@link #beginCommand}.
+   */
+  public synchronized @Nullable Probe createIdentityProbe(RedisCommand command) {
+    long second = System.currentTimeMillis() / 1000;
+    Backend backend = AgentRuntime.getBackend();
+    if (second == identityProbeSecond
+        || endpoint == null
+        || queuedCommands != null
+        || !probesSafe
+        || backend.isReplay()
+        || !backend.isEnabled()
+        || !(command.name().equals("MULTI") || CommandTable.isInterpreted(command.name()))) {
+      return null;
+    }
+    if (sendsKeylessCommands) {
+      endpoint.getServer().allowKeylessCommands();
+    }
+    identityProbeSecond = pooled ? 0 : second;
+    return endpoint.getServer().createProbe(second);
+  }
+
+  /** Notes that this session stands for several connections, whose replies arrive in any order. */
+  public synchronized void markPooled() {
+    pooled = true;
+  }
+
+  /** Whether a cluster node refused a command, which the client then sends to another node. */
+  public static boolean isRedirection(RedisValue reply) {
+    return reply instanceof RedisValue.ErrorReply error
+        && (error.message().startsWith("MOVED ") || error.message().startsWith("ASK "));
   }
 
   /**
@@ -102,6 +149,9 @@ public final class RedisSession {
       default -> {}
     }
     if (CommandTable.isControlCommand(name)) {
+      if (!PROXY_COMMANDS.contains(name)) {
+        allowKeylessCommands();
+      }
       return null;
     }
     if (!CommandTable.isInterpreted(name)) {

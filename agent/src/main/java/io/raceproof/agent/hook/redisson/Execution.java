@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redisson;
 
+import io.raceproof.agent.hook.redis.Issuer;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
@@ -68,14 +69,20 @@ final class Execution {
       session = transaction.session;
       issuer = transaction.issuer;
     } else {
-      session = SESSIONS.computeIfAbsent(server, Execution::createSession);
+      session = getSession(server);
       if (RedisPoll.parseCommand(command) != null) {
         // The calling thread decides whether this is a consumer's poll.
-        return PendingCall.register(session.beginCommand(command), List.<Object[]>of(parameters));
+        return PendingCall.register(
+            session.createIdentityProbe(command),
+            session.beginCommand(command),
+            List.<Object[]>of(parameters));
       }
       issuer = Issuer.findCurrent(!CommandTable.isControlCommand(command.name()));
     }
-    return PendingCall.register(beginCall(session, command), List.<Object[]>of(parameters));
+    return PendingCall.register(
+        session.createIdentityProbe(command),
+        beginCall(session, command),
+        List.<Object[]>of(parameters));
   }
 
   /** Begins a batch as one step, since Redisson cannot send a part of it. */
@@ -104,6 +111,7 @@ final class Execution {
     issuer = transaction.issuer;
     commands.forEach(transaction.session::beginCommand);
     return PendingCall.register(
+        getSession(server).createIdentityProbe(MULTI),
         beginCall(transaction.session, EXEC),
         execKey == null ? replyKeys : List.<Object[]>of(execKey));
   }
@@ -118,10 +126,15 @@ final class Execution {
     return new Transaction(session, Issuer.findCurrent(true));
   }
 
+  static RedisSession getSession(RedisClient server) {
+    return SESSIONS.computeIfAbsent(server, Execution::createSession);
+  }
+
   private static RedisSession createSession(RedisClient server) {
     RedisSession session = new RedisSession();
     session.selectDatabase(server.getConfig().getDatabase());
     session.setAddress(server.getAddr());
+    session.markPooled();
     return session;
   }
 }

@@ -4,11 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
-import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
@@ -28,49 +28,60 @@ import org.redisson.client.protocol.RedisCommands;
  * parameter array, the only object that all its attempts share with the decoder. Thread-safe.
  */
 final class PendingCall {
-  private static final int PROBE_INDEX = -1;
+  private static final WeakIdentityMap<Object[], Probe> PROBES = new WeakIdentityMap<>();
   private static final WeakIdentityMap<Object[], ReplySlot> SLOTS = new WeakIdentityMap<>();
 
   private final RedisCall call;
+  private final @Nullable Probe identityProbe;
   private final @Nullable RedisValue[] replies;
   private boolean ended;
 
   private record ReplySlot(PendingCall pending, int index) {}
 
-  private PendingCall(RedisCall call, int replyCount) {
+  private PendingCall(RedisCall call, @Nullable Probe identityProbe, int replyCount) {
+    this.identityProbe = identityProbe;
     this.call = call;
     replies = new RedisValue[replyCount];
   }
 
   /** The replies to several {@code replyKeys} form an array, like that of a transaction. */
-  static @Nullable PendingCall register(@Nullable RedisCall call, List<Object[]> replyKeys) {
+  static @Nullable PendingCall register(
+      @Nullable Probe identityProbe, @Nullable RedisCall call, List<Object[]> replyKeys) {
     if (call == null) {
       return null;
     }
-    PendingCall pending = new PendingCall(call, replyKeys.size());
+    PendingCall pending = new PendingCall(call, identityProbe, replyKeys.size());
     for (int index = 0; index < replyKeys.size(); index++) {
       SLOTS.put(replyKeys.get(index), new ReplySlot(pending, index));
     }
     return pending;
   }
 
-  /** Sends the probe, if any, of the command with {@code parameters} ahead of it. */
+  /** Sends the probes, if any, of the command with {@code parameters} ahead of it. */
   static void sendProbe(RedisConnection connection, Object[] parameters) {
     ReplySlot slot = SLOTS.get(parameters);
-    RedisCommand probe = slot == null || slot.index != 0 ? null : slot.pending.call.getProbe();
-    if (slot != null && probe != null) {
-      Object[] probeParameters = probe.arguments().stream().map(Bytes::unwrap).toArray();
-      SLOTS.put(probeParameters, new ReplySlot(slot.pending, PROBE_INDEX));
-      org.redisson.client.protocol.RedisCommand<?> type =
-          probe.name().equals("PTTL") ? RedisCommands.PTTL : RedisCommands.EVAL_LIST;
-      var unused = connection.async(ByteArrayCodec.INSTANCE, type, probeParameters);
+    if (slot != null && slot.index == 0) {
+      sendProbe(connection, slot.pending.identityProbe);
+      sendProbe(connection, slot.pending.call.getProbe());
+    }
+  }
+
+  private static void sendProbe(RedisConnection connection, @Nullable Probe probe) {
+    if (probe != null) {
+      Object[] parameters = probe.command().arguments().stream().map(Bytes::unwrap).toArray();
+      PROBES.put(parameters, probe);
+      var type =
+          new org.redisson.client.protocol.RedisCommand<>(
+              RedisCommands.EVAL_LIST, probe.command().name());
+      var unused = connection.async(ByteArrayCodec.INSTANCE, type, parameters);
     }
   }
 
   /** Reads the reply at the reader index of {@code input}, without consuming it. */
   static void readReply(Object[] parameters, ByteBuf input) {
     ReplySlot slot = SLOTS.get(parameters);
-    if (slot == null) {
+    Probe probe = slot == null ? PROBES.get(parameters) : null;
+    if (slot == null && probe == null) {
       return;
     }
     // A ReplayingDecoder's buffer reports unlimited readable bytes.
@@ -81,7 +92,11 @@ final class PendingCall {
     } catch (IOException incomplete) {
       return; // The decoder starts again when more bytes arrive.
     }
-    slot.pending.addReply(slot.index, reply);
+    if (slot != null) {
+      slot.pending.addReply(slot.index, reply);
+    } else if (probe != null) {
+      probe.onReply().accept(reply);
+    }
   }
 
   /**
@@ -104,10 +119,6 @@ final class PendingCall {
 
   /** An error reply may be followed by a retry, as after MOVED or LOADING. */
   private synchronized void addReply(int index, RedisValue reply) {
-    if (index == PROBE_INDEX) {
-      call.completeProbe(reply);
-      return;
-    }
     replies[index] = reply;
     for (int position = replies.length - 1; position >= 0; position--) {
       if (replies[position] == null || replies[position] instanceof RedisValue.ErrorReply) {

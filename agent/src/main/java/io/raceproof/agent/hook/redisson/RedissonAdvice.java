@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.redisson;
 
 import io.netty.buffer.ByteBuf;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.Issuer;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -23,6 +24,7 @@ import org.redisson.command.RedisExecutor;
 import org.redisson.connection.ConnectionManager;
 import org.redisson.connection.MasterSlaveEntry;
 import org.redisson.connection.NodeSource;
+import org.redisson.connection.SingleConnectionManager;
 
 /**
  * Observes commands on the caller's thread, before they take a pooled connection, and replies where
@@ -62,6 +64,9 @@ final class RedissonAdvice {
     RedisClient server = findPrimary(manager, source);
     if (server == null || !execution.tryBegin()) {
       return null;
+    }
+    if (!(manager instanceof SingleConnectionManager)) {
+      Execution.getSession(server).allowKeylessCommands();
     }
     PendingCall pending;
     if (command == null) {

@@ -16,6 +16,7 @@ import io.raceproof.stores.redis.model.RedisText;
 import io.raceproof.stores.redis.model.Resp;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import redis.clients.jedis.Jedis;
 
 /** The contract of every Redis client hook, against a real server and the shaded agent. */
 abstract class RedisClientContract {
@@ -34,7 +36,10 @@ abstract class RedisClientContract {
 
   static RedisProcess startServer(Path directory) throws IOException {
     redis = new RedisProcess(directory);
-    server = "redis://127.0.0.1:" + redis.getPort();
+    try (Jedis client = new Jedis(URI.create(redis.getUri()))) {
+      server =
+          "redis://" + client.info("replication").split("master_replid:", 2)[1].substring(0, 16);
+    }
     return redis;
   }
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A private server inside one sandbox. Every event and operation passed to it addresses this
- * server. One thread calls it, while no service command is executing.
+ * server, and only the database in a store identity is significant. One thread calls it, while no
+ * service command is executing.
  */
 public interface PrivateStore extends Closeable {
   /**
@@ -28,6 +29,14 @@ public interface PrivateStore extends Closeable {
   default void prepareOperation(Operation operation) throws IOException {}
 
   /**
+   * Whether {@code recorded} shows that this server has routed its clients wrongly, so that it must
+   * be replaced.
+   */
+  default boolean isMisrouted(Operation recorded) {
+    return false;
+  }
+
+  /**
    * Derives the state that preceded the replayed commands.
    *
    * @param events the recorded commands and deliveries, in recorded order
@@ -41,13 +50,10 @@ public interface PrivateStore extends Closeable {
 
   List<StoreState.Entry> snapshotEntries() throws IOException;
 
-  /**
-   * Gives the key of {@code entry} that value and time to live, and creates it if it is absent.
-   * Does nothing for a key of another server.
-   */
+  /** Gives the key of {@code entry} that value and time to live, and creates it if it is absent. */
   default void replaceEntry(StoreState.Entry entry) throws IOException {}
 
-  /** Deletes {@code key}, which is named as in a snapshot, if this server holds it. */
+  /** Deletes {@code key}, which is named as in a snapshot. */
   default void deleteEntry(Resource key) throws IOException {}
 
   /** Advances each sequence, by differing distances. A reset never rewinds a native sequence. */

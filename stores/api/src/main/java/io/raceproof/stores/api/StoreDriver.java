@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.SandboxException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,12 @@ public interface StoreDriver {
 
   /** Returns the server that a command or delivery addressed. */
   StoreAddress getAddress(Operation operation);
+
+  /**
+   * Throws {@link SandboxException} if the identities in a witness's {@code events} leave it
+   * unknown which of them share state.
+   */
+  default void checkIdentities(List<Event> events) {}
 
   /** Starts an empty private server that stands in for {@code address}. */
   PrivateStore startStore(StoreAddress address, StoreEnvironment environment) throws IOException;

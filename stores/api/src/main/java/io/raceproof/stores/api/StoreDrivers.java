@@ -32,4 +32,10 @@ public final class StoreDrivers {
         .map(driver -> driver.getPattern(key))
         .orElseGet(() -> KeyPattern.inferPattern(key.key()));
   }
+
+  static StoreDriver getDriver(Protocol protocol) {
+    return findDriver(protocol)
+        .orElseThrow(
+            () -> new IllegalArgumentException("no store driver for protocol " + protocol));
+  }
 }

@@ -1,7 +1,4 @@
 package io.raceproof.stores.api;
 
-/**
- * Tells the sandbox to resolve the address's names to its host, and to redirect connections to its
- * host and port to {@code privatePort} on loopback.
- */
+/** A store's address, and the loopback port of the private server that stands in for it now. */
 public record StoreRoute(StoreAddress address, int privatePort) {}

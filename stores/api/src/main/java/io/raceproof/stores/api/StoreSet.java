@@ -1,29 +1,36 @@
 package io.raceproof.stores.api;
 
+import static io.raceproof.stores.api.StoreDrivers.getDriver;
+
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The private servers of one sandbox, one for each production server. They start on first use and
- * keep their ports until {@link #close()}. Thread-safe.
+ * The private servers of one sandbox, one for each production store, whatever its addresses. They
+ * start on first use. Keys carry the store identities of the recording. Thread-safe.
  */
 public final class StoreSet implements Closeable {
   /** The midpoint of a command's interval estimates when the server executed it. */
@@ -38,12 +45,113 @@ public final class StoreSet implements Closeable {
   /** If the traces address more, a server that no replayed event uses starts on first connect. */
   private static final int MAX_EAGER_SERVER_COUNT = 8;
 
-  private final StoreEnvironment environment;
-  private final Map<ServerKey, PrivateStore> stores = new LinkedHashMap<>();
+  private final ServerTable servers;
+  private StoreNames names;
+  private List<Event> witnessEvents = List.of();
   private volatile Consumer<StoreRoute> routeListener = route -> {};
 
   public StoreSet(StoreEnvironment environment) {
-    this.environment = environment;
+    servers = new ServerTable(environment);
+    names = new StoreNames(servers::findRoot);
+  }
+
+  /**
+   * Adopts the store identities of a witness's {@code traces}, and gives all addresses of one store
+   * one server.
+   *
+   * @return whether running services have lost their server, and must be stopped
+   */
+  public synchronized boolean beginJob(List<Trace> traces) throws IOException {
+    witnessEvents = listStoreEvents(traces);
+    witnessEvents.stream()
+        .collect(Collectors.groupingBy(event -> event.operation().protocol()))
+        .forEach((protocol, events) -> getDriver(protocol).checkIdentities(events));
+    names = new StoreNames(servers::findRoot);
+    Map<List<Object>, ServerKey> firstAddresses = new HashMap<>();
+    for (Event event : witnessEvents) {
+      Operation operation = event.operation();
+      ServerKey address = ServerKey.of(operation);
+      names.addEvent(event);
+      servers.mergeGroups(
+          firstAddresses.computeIfAbsent(
+              List.of(operation.protocol(), operation.target()), unused -> address),
+          address);
+      PrivateStore server = servers.getServersByRoot().get(servers.findRoot(address));
+      if (server != null && server.isMisrouted(operation)) {
+        servers.stopServer(servers.findRoot(address));
+      }
+    }
+    requireDistinctKeys(servers::findRoot);
+    return servers.takeConnectionLoss();
+  }
+
+  /**
+   * Throws {@link StoreRelocation} if the {@code live} operations all reach one server, and the
+   * same operations as {@code recorded} all reached another.
+   */
+  public synchronized void checkAddresses(List<Event> recorded, List<Event> live) {
+    List<ServerKey> expected = listRoots(recorded);
+    List<ServerKey> actual = listRoots(live);
+    if (expected.size() == 1 && actual.size() == 1 && !expected.equals(actual)) {
+      requireDistinctKeys(
+          address ->
+              expected.contains(servers.findRoot(address))
+                  ? actual.get(0)
+                  : servers.findRoot(address));
+      try {
+        servers.mergeGroups(actual.get(0), expected.get(0));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      throw new StoreRelocation(expected.get(0), actual.get(0));
+    }
+  }
+
+  /** Returns an event of a run, or of another recording, with this job's store identities. */
+  public Event renameStores(Event event) {
+    if (!isStoreEvent(event)) {
+      return event;
+    }
+    synchronized (this) {
+      return names.renameEvent(event);
+    }
+  }
+
+  private List<ServerKey> listRoots(List<Event> events) {
+    return events.stream()
+        .filter(StoreSet::isStoreEvent)
+        .map(event -> servers.findRoot(ServerKey.of(event.operation())))
+        .distinct()
+        .toList();
+  }
+
+  /** One address that reports two identities is one store, which restarted or failed over. */
+  private void requireDistinctKeys(UnaryOperator<ServerKey> findRoot) {
+    Map<List<Object>, Operation> firstAccesses = new HashMap<>();
+    for (Event event : witnessEvents) {
+      ServerKey address = ServerKey.of(event.operation());
+      String store = event.operation().target();
+      for (Access access : event.accesses()) {
+        String key = access.resource().key();
+        Operation first =
+            firstAccesses.putIfAbsent(
+                List.of(findRoot.apply(address), store.substring(store.lastIndexOf('/') + 1), key),
+                event.operation());
+        if (first != null
+            && !first.target().equals(store)
+            && !ServerKey.of(first).equals(address)) {
+          throw new SandboxException(
+              "the stores at "
+                  + ServerKey.of(first)
+                  + " and "
+                  + address
+                  + " each hold "
+                  + key
+                  + ", but have one address in the catalog",
+              "give each store its own address in the catalog; after a failover, wait for another occurrence");
+        }
+      }
+    }
   }
 
   /** Returns the expiries that {@code traces} show, in time order. */
@@ -74,7 +182,7 @@ public final class StoreSet implements Closeable {
   }
 
   public synchronized int countServers() {
-    return stores.size();
+    return servers.getServersByRoot().size();
   }
 
   /** Starts the server that {@code operation} addresses, and makes it ready for that operation. */
@@ -88,25 +196,29 @@ public final class StoreSet implements Closeable {
     return new StoreRoute(address, getStore(address).getPort());
   }
 
+  /** Returns the loopback port for a service's connection to {@code address}. */
+  public synchronized int routeConnection(StoreAddress address) throws IOException {
+    servers.markConnected(ServerKey.of(address));
+    return getStore(address).getPort();
+  }
+
   /** Returns the server that a command, poll or delivery addresses. */
   public PrivateStore getStore(Operation operation) throws IOException {
     return getStore(getAddress(operation));
   }
 
   private synchronized PrivateStore getStore(StoreAddress address) throws IOException {
-    PrivateStore store = stores.get(ServerKey.of(address));
-    if (store == null) {
-      store = getDriver(address.protocol()).startStore(address, environment);
-      stores.put(ServerKey.of(address), store);
-    }
-    return store;
+    return servers.obtainServer(address);
   }
 
   /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
   public Seed deriveSeed(List<Trace> traces, Predicate<Event> replayed) throws IOException {
     List<Event> events = listStoreEvents(traces);
+    synchronized (this) {
+      events.forEach(names::addEvent);
+    }
     boolean startsAll =
-        events.stream().map(event -> ServerKey.of(getAddress(event.operation()))).distinct().count()
+        events.stream().map(event -> ServerKey.of(event.operation())).distinct().count()
             <= MAX_EAGER_SERVER_COUNT;
     for (Event event : events) {
       if (startsAll || replayed.test(event)) {
@@ -118,8 +230,14 @@ public final class StoreSet implements Closeable {
 
   public synchronized StoreState snapshotState() throws IOException {
     List<StoreState.Entry> entries = new ArrayList<>();
-    for (PrivateStore store : stores.values()) {
-      entries.addAll(store.snapshotEntries());
+    for (Map.Entry<ServerKey, PrivateStore> server : servers.getServersByRoot().entrySet()) {
+      for (StoreState.Entry entry : server.getValue().snapshotEntries()) {
+        entries.add(
+            new StoreState.Entry(
+                names.renameResource(server.getKey(), entry.key()),
+                entry.value(),
+                entry.ttlMillis()));
+      }
     }
     entries.sort(
         Comparator.comparing(
@@ -130,28 +248,28 @@ public final class StoreSet implements Closeable {
 
   /** As {@link PrivateStore#replaceEntry}, on whichever server holds the key. */
   public synchronized void replaceEntry(StoreState.Entry entry) throws IOException {
-    for (PrivateStore store : stores.values()) {
+    for (PrivateStore store : listHolders(entry.key())) {
       store.replaceEntry(entry);
     }
   }
 
   /** As {@link PrivateStore#deleteEntry}, on whichever server holds the key. */
   public synchronized void deleteEntry(Resource key) throws IOException {
-    for (PrivateStore store : stores.values()) {
+    for (PrivateStore store : listHolders(key)) {
       store.deleteEntry(key);
     }
   }
 
   /** As {@link PrivateStore#shiftSequences}, on every server. Call it after a reset. */
   public synchronized void shiftSequences() throws IOException {
-    for (PrivateStore store : stores.values()) {
+    for (PrivateStore store : servers.getServersByRoot().values()) {
       store.shiftSequences();
     }
   }
 
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
-    for (PrivateStore store : stores.values()) {
+    for (PrivateStore store : listHolders(key)) {
       if (store.fireExpiry(key)) {
         return true;
       }
@@ -162,17 +280,24 @@ public final class StoreSet implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     IOException failure = null;
-    for (PrivateStore store : stores.values()) {
+    for (ServerKey root : servers.getServersByRoot().keySet()) {
       try {
-        store.close();
+        servers.stopServer(root);
       } catch (IOException e) {
         failure = e;
       }
     }
-    stores.clear();
+
     if (failure != null) {
       throw failure;
     }
+  }
+
+  private List<PrivateStore> listHolders(Resource key) {
+    return servers.getServersByRoot().entrySet().stream()
+        .filter(server -> names.isHeldBy(key, server.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   private static List<Event> listStoreEvents(List<Trace> traces) {
@@ -183,11 +308,12 @@ public final class StoreSet implements Closeable {
         .toList();
   }
 
-  private static List<Event> filterByServer(List<Event> events, ServerKey server) {
+  private synchronized List<Event> filterByServer(List<Event> events, ServerKey server) {
     return events.stream()
         .filter(
             event ->
-                isStoreEvent(event) && ServerKey.of(getAddress(event.operation())).equals(server))
+                isStoreEvent(event)
+                    && servers.findRoot(ServerKey.of(event.operation())).equals(server))
         .toList();
   }
 
@@ -199,16 +325,13 @@ public final class StoreSet implements Closeable {
     return getDriver(operation.protocol()).getAddress(operation);
   }
 
-  private static StoreDriver getDriver(Protocol protocol) {
-    return StoreDrivers.findDriver(protocol)
-        .orElseThrow(
-            () -> new IllegalArgumentException("no store driver for protocol " + protocol));
-  }
-
-  private record ServerKey(Protocol protocol, String host, int port) {
-    static ServerKey of(StoreAddress address) {
-      return new ServerKey(address.protocol(), address.host(), address.port());
-    }
+  private synchronized UnknownRead renameRead(ServerKey root, UnknownRead read) {
+    return new UnknownRead(
+        read.command(),
+        names.renameResource(root, read.resource()),
+        read.incidental(),
+        read.reason(),
+        read.remedy());
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */
@@ -236,7 +359,8 @@ public final class StoreSet implements Closeable {
         deriveSeeds()
             .forEach(
                 (server, seed) ->
-                    reads.addAll(seed.findUnknownReads(filterByServer(runEvents, server))));
+                    seed.findUnknownReads(filterByServer(runEvents, server))
+                        .forEach(read -> reads.add(renameRead(server, read))));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -245,16 +369,18 @@ public final class StoreSet implements Closeable {
 
     @Override
     public List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
-      List<Event> resolved = runEvents;
-      for (Seed seed : deriveSeeds().values()) {
-        resolved = seed.resolveAccesses(resolved);
+      IdentityHashMap<Event, Event> resolved = new IdentityHashMap<>();
+      for (Map.Entry<ServerKey, Seed> seed : deriveSeeds().entrySet()) {
+        List<Event> ownEvents = filterByServer(runEvents, seed.getKey());
+        Iterator<Event> results = seed.getValue().resolveAccesses(ownEvents).iterator();
+        ownEvents.forEach(event -> resolved.put(event, renameStores(results.next())));
       }
-      return resolved;
+      return runEvents.stream().map(event -> resolved.getOrDefault(event, event)).toList();
     }
 
     private Map<ServerKey, Seed> deriveSeeds() throws IOException {
       synchronized (StoreSet.this) {
-        for (Map.Entry<ServerKey, PrivateStore> entry : stores.entrySet()) {
+        for (Map.Entry<ServerKey, PrivateStore> entry : servers.getServersByRoot().entrySet()) {
           if (!seeds.containsKey(entry.getKey())) {
             seeds.put(
                 entry.getKey(),

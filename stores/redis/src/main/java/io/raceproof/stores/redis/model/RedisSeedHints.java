@@ -15,12 +15,18 @@ import java.util.List;
  * @param networkId tells apart the machines on which a loopback address was used; otherwise 0
  * @param ttlMillis the time to live of the command's first key before the command or, if the agent
  *     did not probe that key, the longest that it has probed at this site; 0 if none
+ * @param address the {@code IP:PORT} that the client connected to; empty if the identity holds it
  */
 public record RedisSeedHints(
-    String hostName, List<Bytes> scripts, RedisValue preImage, int networkId, long ttlMillis) {
+    String hostName,
+    List<Bytes> scripts,
+    RedisValue preImage,
+    int networkId,
+    long ttlMillis,
+    String address) {
   public static RedisSeedHints fromBytes(Bytes bytes) {
     if (bytes.isEmpty()) {
-      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0);
+      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0, "");
     }
     List<RedisValue> parts = Resp.decodeValue(bytes).asList();
     if (parts.size() < 4) {
@@ -31,17 +37,11 @@ public record RedisSeedHints(
         parts.get(1).flattenLeaves(),
         parts.get(2),
         (int) parts.get(3).asLong(),
-        parts.size() > 4 ? parts.get(4).asLong() : 0);
+        parts.size() > 4 ? parts.get(4).asLong() : 0,
+        parts.size() > 5 ? parts.get(5).asBytes().toUtf8() : "");
   }
 
   public Bytes toBytes() {
-    if (hostName.isEmpty()
-        && scripts.isEmpty()
-        && preImage.isNil()
-        && networkId == 0
-        && ttlMillis == 0) {
-      return Bytes.EMPTY;
-    }
     return Resp.encodeValue(
         new RedisValue.Array(
             List.of(
@@ -49,6 +49,7 @@ public record RedisSeedHints(
                 RedisValue.ofTexts(scripts),
                 preImage,
                 new RedisValue.Int(networkId),
-                new RedisValue.Int(ttlMillis))));
+                new RedisValue.Int(ttlMillis),
+                new RedisValue.Text(Bytes.ofUtf8(address)))));
   }
 }

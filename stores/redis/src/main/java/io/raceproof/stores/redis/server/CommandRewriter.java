@@ -125,6 +125,10 @@ final class CommandRewriter {
         : command;
   }
 
+  private static RedisCommand substituteReply(RedisCommand command, @Nullable RedisValue reply) {
+    return reply == null ? command : LuaReplies.createReply(reply);
+  }
+
   private static RedisCommand removeCredentials(RedisCommand hello) {
     int index = hello.findKeyword("AUTH", 1);
     return index < 0
@@ -161,7 +165,10 @@ final class CommandRewriter {
         return queues.rewritePoll(database, poll, resp3);
       }
       return switch (command.name()) {
-        case "AUTH" -> LuaReplies.OK;
+        case "AUTH", "READONLY", "READWRITE" -> LuaReplies.OK;
+        case "CLUSTER" -> substituteReply(command, TopologyReplies.answerCluster(command));
+        case "SENTINEL" -> substituteReply(command, TopologyReplies.answerSentinel(command));
+        case "WAIT" -> LuaReplies.createReply(new RedisValue.Int(command.getLong(0)));
         case "HELLO" -> removeCredentials(command);
         case "EVAL", "EVAL_RO" -> command.withArgument(0, wrapScript(command.getArgument(0)));
         case "EVALSHA", "EVALSHA_RO" -> resolveDigest(command);

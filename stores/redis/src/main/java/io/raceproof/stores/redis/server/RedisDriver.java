@@ -42,9 +42,13 @@ public final class RedisDriver implements StoreDriver {
 
   @Override
   public StoreAddress getAddress(Operation operation) {
-    RedisIdentity identity = RedisIdentity.valueOf(operation.target());
-    String hostName = RedisSeedHints.fromBytes(operation.seedHints()).hostName();
-    return StoreAddress.of(Protocol.REDIS, identity.host(), identity.port(), hostName);
+    RedisSeedHints hints = RedisSeedHints.fromBytes(operation.seedHints());
+    return StoreAddress.of(
+        Protocol.REDIS,
+        hints.address().isEmpty()
+            ? RedisIdentity.valueOf(operation.target()).server()
+            : hints.address(),
+        hints.hostName());
   }
 
   @Override

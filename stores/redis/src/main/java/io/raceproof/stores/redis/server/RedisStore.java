@@ -201,36 +201,24 @@ final class RedisStore implements PrivateStore {
 
   @Override
   public void replaceEntry(StoreState.Entry entry) throws IOException {
-    DatabaseKey key = findKey(entry.key());
-    if (key != null) {
-      KeyContent current = KeyContent.readFrom(server, key);
-      SnapshotKey seen = snapshotKeys.get(entry.key());
-      KeyContent template = current.elements().isEmpty() && seen != null ? seen.stream : current;
-      replaceContent(key, template.withValue(locks.unmaskHolder(key, entry.value())));
-      applyTtl(key, OptionalLong.of(entry.expiring() ? entry.ttlMillis() : -1));
-    }
+    SnapshotKey found = findKey(entry.key());
+    KeyContent current = KeyContent.readFrom(server, found.key);
+    KeyContent template = current.elements().isEmpty() ? found.stream : current;
+    replaceContent(found.key, template.withValue(locks.unmaskHolder(found.key, entry.value())));
+    applyTtl(found.key, OptionalLong.of(entry.expiring() ? entry.ttlMillis() : -1));
   }
 
   @Override
   public void deleteEntry(Resource resource) throws IOException {
-    DatabaseKey key = findKey(resource);
-    if (key != null) {
-      server.executeOnKey("DEL", key);
-    }
+    server.executeOnKey("DEL", findKey(resource).key);
   }
 
-  /** Returns null if {@code resource} belongs to another server. */
-  private @Nullable DatabaseKey findKey(Resource resource) {
-    SnapshotKey seen = snapshotKeys.get(resource.withoutField());
-    if (seen != null) {
-      return seen.key;
-    } else if (!RedisIdentity.isIdentity(resource.store())) {
-      return null;
-    }
-    DatabaseKey key =
+  private SnapshotKey findKey(Resource resource) {
+    DatabaseKey printable =
         new DatabaseKey(
             RedisIdentity.valueOf(resource.store()).database(), Bytes.ofUtf8(resource.key()));
-    return getResource(key).store().equals(resource.store()) ? key : null;
+    return snapshotKeys.getOrDefault(
+        getResource(printable), new SnapshotKey(printable, KeyContent.ABSENT));
   }
 
   private long readFrozenTtl(DatabaseKey key) throws IOException {
@@ -246,9 +234,8 @@ final class RedisStore implements PrivateStore {
 
   @Override
   public boolean fireExpiry(Resource resource) throws IOException {
-    DatabaseKey key = findKey(resource);
-    return key != null
-        && server.executeOnKey("PTTL", key).asLong() > 0
+    DatabaseKey key = findKey(resource).key;
+    return server.executeOnKey("PTTL", key).asLong() > 0
         && server.executeOnKey("DEL", key).asLong() == 1;
   }
 
@@ -263,7 +250,7 @@ final class RedisStore implements PrivateStore {
   @Override
   public boolean canReceive(Operation poll, Event recordedDelivery) {
     Operation recorded = recordedDelivery.operation();
-    if (recorded.protocol() != Protocol.REDIS || !recorded.target().equals(poll.target())) {
+    if (recorded.protocol() != Protocol.REDIS || getDatabase(recorded) != getDatabase(poll)) {
       return false;
     }
     RedisPoll parsed = parsePoll(poll);
@@ -316,7 +303,8 @@ final class RedisStore implements PrivateStore {
 
   private Resource getResource(DatabaseKey key) {
     return RedisClassifier.createResource(
-        new RedisIdentity(address.host(), address.port(), key.database()).toString(), key.name());
+        new RedisIdentity(address.host() + ":" + address.port(), key.database()).toString(),
+        key.name());
   }
 
   private static RedisPoll parsePoll(Operation poll) {

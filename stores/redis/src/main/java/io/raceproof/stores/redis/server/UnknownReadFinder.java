@@ -6,6 +6,7 @@ import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisIdentity;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
@@ -41,13 +42,7 @@ final class UnknownReadFinder {
       event.findEffects().forEach(effect -> checkEffect(event, effect));
     }
     reads.addAll(missingScripts.values());
-    if (!run.isEmpty()
-        && recordedByRequest.values().stream()
-                .flatMap(List::stream)
-                .map(event -> event.hints().networkId())
-                .distinct()
-                .count()
-            > 1) {
+    if (!run.isEmpty() && mayUseSeveralServers()) {
       reads.add(
           new UnknownRead(
               run.get(0).event().getId(),
@@ -133,5 +128,17 @@ final class UnknownReadFinder {
     return knowledge.computeIfAbsent(
         event.qualifyKey(key),
         qualified -> new KeyKnowledge(images.getOrDefault(qualified, new KeyImage())));
+  }
+
+  /** Behind a loopback address, only a reported identity shows that two machines share a server. */
+  private boolean mayUseSeveralServers() {
+    List<RedisEvent> recorded = recordedByRequest.values().stream().flatMap(List::stream).toList();
+    List<String> servers =
+        recorded.stream()
+            .map(event -> RedisIdentity.valueOf(event.event().operation().target()).server())
+            .distinct()
+            .toList();
+    return recorded.stream().map(event -> event.hints().networkId()).distinct().count() > 1
+        && (servers.size() > 1 || servers.get(0).contains(":"));
   }
 }

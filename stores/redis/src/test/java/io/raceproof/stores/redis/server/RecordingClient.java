@@ -102,7 +102,8 @@ final class RecordingClient implements Closeable {
             List.of(),
             probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe),
             networkId,
-            ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()));
+            ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()),
+            "");
     if (request.transaction()) {
       sendCommand("MULTI");
       for (RedisCommand command : request.commands()) {

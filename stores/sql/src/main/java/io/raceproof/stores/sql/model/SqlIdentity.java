@@ -6,13 +6,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One database. Its text, such as {@code postgresql://10.0.0.5:5432/shop}, is the store identity.
+ * One database. Its text, {@code DIALECT://SERVER/DATABASE}, is the store identity.
  *
- * @param host the server's IP address, on which clients that use different DNS names agree
+ * @param server an id that a primary shares with its replicas, or {@code IP:PORT} if the server
+ *     reports none
  */
-public record SqlIdentity(SqlDialect dialect, String host, int port, String database) {
-  private static final Pattern FORMAT =
-      Pattern.compile("(postgresql|mysql)://([^/]+):(\\d{1,5})/(.*)");
+public record SqlIdentity(SqlDialect dialect, String server, String database) {
+  private static final Pattern FORMAT = Pattern.compile("(postgresql|mysql)://([^/]+)/(.*)");
 
   public static boolean isIdentity(String text) {
     return FORMAT.matcher(text).matches();
@@ -21,17 +21,20 @@ public record SqlIdentity(SqlDialect dialect, String host, int port, String data
   public static SqlIdentity valueOf(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches()) {
-      throw new FormatException("expected postgresql|mysql://HOST:PORT/DATABASE, found " + text);
+      throw new FormatException("expected postgresql|mysql://SERVER/DATABASE, found " + text);
     }
     return new SqlIdentity(
         SqlDialect.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
         matcher.group(2),
-        Integer.parseInt(matcher.group(3)),
-        matcher.group(4));
+        matcher.group(3));
+  }
+
+  public SqlIdentity withDatabase(String replacement) {
+    return new SqlIdentity(dialect, server, replacement);
   }
 
   @Override
   public String toString() {
-    return dialect.name().toLowerCase(Locale.ROOT) + "://" + host + ":" + port + "/" + database;
+    return dialect.name().toLowerCase(Locale.ROOT) + "://" + server + "/" + database;
   }
 }

@@ -23,6 +23,9 @@ public record SqlSession(
   /** Names the line that holds the schema's digest. Two lines for each table follow it. */
   private static final String CONSTRAINTS_VERSION = "constraints1";
 
+  /** Names the line that holds the address. One line with the rest of the route follows it. */
+  private static final String ROUTE_VERSION = "route1";
+
   /** The user that a private server accepts without a password. */
   public static final String SANDBOX_USER = "root";
 
@@ -35,17 +38,28 @@ public record SqlSession(
     List<String> fields = reader.readFields(6);
     List<Setting> settings = new ArrayList<>();
     SchemaConstraints constraints = null;
+    SqlRoute route = SqlRoute.DIRECT;
     while (reader.hasLine()) {
       List<String> setting = reader.readFields(2);
       if (setting.get(0).equals(CONSTRAINTS_VERSION)) {
         constraints = new SchemaConstraints(setting.get(1), readTables(reader));
+      } else if (setting.get(0).equals(ROUTE_VERSION)) {
+        List<String> rest = reader.readFields(3);
+        route =
+            new SqlRoute(
+                setting.get(1), rest.get(0), SqlRoute.Role.valueOf(rest.get(1)), rest.get(2));
       } else {
         settings.add(new Setting(setting.get(0), setting.get(1)));
       }
     }
     return new SqlSession(
         new Server(
-            fields.get(0), fields.get(1), fields.get(2), settings, Integer.parseInt(fields.get(5))),
+            fields.get(0),
+            fields.get(1),
+            fields.get(2),
+            settings,
+            Integer.parseInt(fields.get(5)),
+            route),
         Long.parseLong(fields.get(3)),
         Boolean.parseBoolean(fields.get(4)),
         constraints);
@@ -62,6 +76,10 @@ public record SqlSession(
                 snapshotReads,
                 server.networkId);
     server.settings.forEach(setting -> writer.writeFields(setting.name, setting.value));
+    SqlRoute route = server.route;
+    writer
+        .writeFields(ROUTE_VERSION, route.address())
+        .writeFields(route.alias(), route.role().name(), route.instance());
     if (constraints != null) {
       writer.writeFields(CONSTRAINTS_VERSION, constraints.digest());
       constraints
@@ -90,7 +108,28 @@ public record SqlSession(
    * @param networkId identifies the client's network if the server's address is loopback; else 0
    */
   public record Server(
-      String hostName, String product, String schema, List<Setting> settings, int networkId) {}
+      String hostName,
+      String product,
+      String schema,
+      List<Setting> settings,
+      int networkId,
+      SqlRoute route) {
+    public Server(
+        String hostName, String product, String schema, List<Setting> settings, int networkId) {
+      this(hostName, product, schema, settings, networkId, SqlRoute.DIRECT);
+    }
+
+    /** A reported identity makes the client's network irrelevant. */
+    public Server withRoute(SqlRoute replacement) {
+      return new Server(
+          hostName,
+          product,
+          schema,
+          settings,
+          replacement.role() == SqlRoute.Role.UNKNOWN ? networkId : 0,
+          replacement);
+    }
+  }
 
   public record Setting(String name, String value) {}
 }

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.SqlIdentity;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -151,7 +152,9 @@ final class DatabaseSeed {
   }
 
   private List<Event> filterEvents(List<Event> events) {
-    String target = database.getIdentity().toString();
-    return events.stream().filter(event -> event.operation().target().equals(target)).toList();
+    String name = database.getIdentity().database();
+    return events.stream()
+        .filter(event -> SqlIdentity.valueOf(event.operation().target()).database().equals(name))
+        .toList();
   }
 }

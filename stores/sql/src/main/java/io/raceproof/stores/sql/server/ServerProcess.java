@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A database server's process and its private directory. */
-final class ServerProcess implements Closeable {
+public final class ServerProcess implements Closeable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(90);
   private static final int NOBODY_ID = 65534;
   private final Path directory;
@@ -47,7 +47,7 @@ final class ServerProcess implements Closeable {
   }
 
   /** Searches PATH, then the directories in which Debian installs servers. */
-  static Optional<Path> findProgram(String name) {
+  public static Optional<Path> findProgram(String name) {
     File[] versions = requireNonNullElse(new File("/usr/lib/postgresql").listFiles(), new File[0]);
     return Stream.concat(
             Pattern.compile(File.pathSeparator)

@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
@@ -15,6 +16,7 @@ import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.IOException;
@@ -32,9 +34,54 @@ public final class SqlDriver implements StoreDriver {
 
   @Override
   public StoreAddress getAddress(Operation operation) {
-    SqlIdentity identity = SqlIdentity.valueOf(operation.target());
-    String hostName = SqlSession.fromBytes(operation.seedHints()).server().hostName();
-    return StoreAddress.of(Protocol.SQL, identity.host(), identity.port(), hostName);
+    SqlSession.Server server = SqlSession.fromBytes(operation.seedHints()).server();
+    String address = server.route().address();
+    return StoreAddress.of(
+        Protocol.SQL,
+        address.isEmpty() ? SqlIdentity.valueOf(operation.target()).server() : address,
+        server.hostName());
+  }
+
+  @Override
+  public void checkIdentities(List<Event> events) {
+    record Contact(SqlIdentity identity, SqlRoute route) {}
+    List<Contact> contacts =
+        events.stream()
+            .map(Event::operation)
+            .map(
+                operation ->
+                    new Contact(
+                        SqlIdentity.valueOf(operation.target()),
+                        SqlSession.fromBytes(operation.seedHints()).server().route()))
+            .distinct()
+            .toList();
+    for (Contact primary : contacts) {
+      for (Contact other :
+          primary.route.role() == SqlRoute.Role.PRIMARY ? contacts : List.<Contact>of()) {
+        if (other.route.role() == SqlRoute.Role.PRIMARY
+            && other.identity.equals(primary.identity)
+            && !other.route.instance().equals(primary.route.instance())) {
+          throw new SandboxException(
+              "two writable servers, at "
+                  + primary.route.address()
+                  + " and "
+                  + other.route.address()
+                  + ", report the identity "
+                  + primary.identity
+                  + " and may be independent copies",
+              "after a failover or restart, wait for another occurrence; otherwise give each server its own `server_id` or system identifier");
+        }
+        if (other.route.role() == SqlRoute.Role.UNATTRIBUTED_REPLICA
+            && other.identity.database().equals(primary.identity.database())) {
+          throw new SandboxException(
+              "the read-only server at "
+                  + other.route.address()
+                  + " does not say whether it replicates "
+                  + primary.route.address(),
+              "grant REPLICATION CLIENT to the service's user on that server");
+        }
+      }
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +41,11 @@ final class SqlStore implements PrivateStore {
   private final StoreEnvironment environment;
   private final int port;
   private final Map<String, Database> databases = new LinkedHashMap<>();
+  private final Map<String, String> databasesByAlias = new HashMap<>();
+  private final Set<Map.Entry<String, Path>> executedScripts = new HashSet<>();
   private final Map<String, String> appliedSettings = new HashMap<>();
 
-  /** The first failure of each database's scripts, by store identity. */
+  /** The first failure of each database's scripts, by its name. */
   private final Map<String, String> scriptErrors = new HashMap<>();
 
   private @Nullable SqlServer server;
@@ -59,26 +63,32 @@ final class SqlStore implements PrivateStore {
 
   @Override
   public synchronized void prepareOperation(Operation operation) throws IOException {
-    SqlIdentity identity = SqlIdentity.valueOf(operation.target());
+    SqlIdentity identity = resolveAlias(operation);
     SqlSession.Server recordedServer = SqlSession.fromBytes(operation.seedHints()).server();
+    String alias = recordedServer.route().alias();
+    if (!alias.isEmpty()) {
+      databasesByAlias.put(alias, identity.database());
+    }
     if (server == null) {
       server = startServer(identity.dialect(), recordedServer.product());
     }
     try {
       for (SqlSession.Setting setting : recordedServer.settings()) {
-        if (!setting.value().equals(appliedSettings.put(setting.name(), setting.value()))) {
+        boolean applies =
+            recordedServer.route().role() != SqlRoute.Role.REPLICA
+                || !appliedSettings.containsKey(setting.name());
+        if (applies
+            && !setting.value().equals(appliedSettings.put(setting.name(), setting.value()))) {
           server.applySetting(setting);
         }
       }
       if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
         server.createDatabase(identity.database(), recordedServer.schema());
-        List<Path> scripts = SchemaScripts.listScripts(environment.catalog(), identity.database());
-        for (Path script : scripts) {
-          SchemaScripts.findError(server.runScript(identity.database(), script))
-              .ifPresent(
-                  error -> scriptErrors.putIfAbsent(operation.target(), script + ": " + error));
-        }
+        runScripts(server, identity.database(), identity.database());
         databases.put(identity.database(), new Database(identity, server));
+      }
+      if (!alias.isEmpty()) {
+        runScripts(server, identity.database(), alias);
       }
       // The agent announces a sequence's use, which may directly follow the migration that created
       // it.
@@ -93,10 +103,23 @@ final class SqlStore implements PrivateStore {
     }
   }
 
+  /** A service that connected before its pooler's alias was known has a database of that name. */
+  @Override
+  public synchronized boolean isMisrouted(Operation recorded) {
+    return databases.containsKey(
+        SqlSession.fromBytes(recorded.seedHints()).server().route().alias());
+  }
+
+  /** Returns a pending connection with the database that it must open. */
+  @Override
+  public synchronized Operation executeOperation(Operation pending) {
+    return pending.withTarget(resolveAlias(pending).toString());
+  }
+
   @Override
   public synchronized Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
     for (Event event : events) {
-      String error = scriptErrors.get(event.operation().target());
+      String error = scriptErrors.get(resolveAlias(event.operation()).database());
       // The failed statement may have created the constraint that makes the code correct.
       if (error != null && replayed.test(event)) {
         throw new SandboxException(
@@ -143,6 +166,22 @@ final class SqlStore implements PrivateStore {
     } catch (SQLException e) {
       throw new IOException(e);
     }
+  }
+
+  /** Runs in {@code database}, once each, the scripts that the catalog lists under {@code name}. */
+  private void runScripts(SqlServer target, String database, String name) throws IOException {
+    for (Path script : SchemaScripts.listScripts(environment.catalog(), name)) {
+      if (executedScripts.add(Map.entry(database, script))) {
+        SchemaScripts.findError(target.runScript(database, script))
+            .ifPresent(error -> scriptErrors.putIfAbsent(database, script + ": " + error));
+      }
+    }
+  }
+
+  private SqlIdentity resolveAlias(Operation operation) {
+    SqlIdentity identity = SqlIdentity.valueOf(operation.target());
+    return identity.withDatabase(
+        databasesByAlias.getOrDefault(identity.database(), identity.database()));
   }
 
   private SqlServer startServer(SqlDialect dialect, String product) throws IOException {

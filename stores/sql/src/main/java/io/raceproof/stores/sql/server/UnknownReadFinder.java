@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.server;
 
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel;
@@ -62,9 +63,15 @@ final class UnknownReadFinder {
     recorded.stream()
         .filter(
             other -> other.event().origin().service().equals(statement.event().origin().service()))
+
+        // The isolation level has no effect on a single query.
+        .filter(
+            other ->
+                other.session().server().route().role() != SqlRoute.Role.REPLICA
+                    || other.session().transactionId() != 0)
         .map(other -> other.session().server().settings())
-        .findFirst()
         .filter(expected -> !expected.equals(actual))
+        .findFirst()
         .ifPresent(
             expected ->
                 addRead(

@@ -1,21 +1,19 @@
-package io.raceproof.agent.hook.redisson;
+package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.hook.redis.RedisCall;
-import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.stores.redis.model.RedisCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The task and site that a command belongs to. Redisson continues some operations from the previous
+ * The task and site that a command belongs to. A client continues some operations from the previous
  * command's completion on an event loop, as after NOSCRIPT; such a command inherits the issuer.
  *
  * @param depth how often the issuer has been inherited
  */
-record Issuer(Task task, Site site, int depth) {
+public record Issuer(Task task, Site site, int depth) {
   /** Ends a chain of commands that never ends, such as a queue listener's. */
   private static final int MAX_DEPTH = 8;
 
@@ -26,14 +24,15 @@ record Issuer(Task task, Site site, int depth) {
    *
    * @param threadTask the thread's own task, from which an application's callback differs
    */
-  record Continuation(Issuer issuer, @Nullable Task threadTask, @Nullable Continuation outer) {
-    void exit() {
+  public record Continuation(
+      Issuer issuer, @Nullable Task threadTask, @Nullable Continuation outer) {
+    public void exit() {
       CONTINUATION.set(outer);
     }
   }
 
   /** Returns null outside any trace, unless {@code mayStartJob} starts an implicit job. */
-  static @Nullable Issuer findCurrent(boolean mayStartJob) {
+  public static @Nullable Issuer findCurrent(boolean mayStartJob) {
     Continuation continuation = CONTINUATION.get();
     if (continuation != null && continuation.threadTask == Tracer.getCurrentTask()) {
       Issuer parent = continuation.issuer;
@@ -45,13 +44,13 @@ record Issuer(Task task, Site site, int depth) {
     return task == null ? null : new Issuer(task, Tracer.captureSite(task), 0);
   }
 
-  Continuation enterContinuation() {
+  public Continuation enterContinuation() {
     Continuation continuation = new Continuation(this, Tracer.getCurrentTask(), CONTINUATION.get());
     CONTINUATION.set(continuation);
     return continuation;
   }
 
-  @Nullable RedisCall beginCommand(RedisSession session, RedisCommand command) {
+  public @Nullable RedisCall beginCommand(RedisSession session, RedisCommand command) {
     try (Activation ignored = Tracer.activate(task)) {
       return session.beginCommand(command, site);
     }

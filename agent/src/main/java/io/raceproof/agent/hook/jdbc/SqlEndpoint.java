@@ -1,0 +1,65 @@
+package io.raceproof.agent.hook.jdbc;
+
+import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRoute;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The identity of the database behind one URL. All connections to the URL share it, because those
+ * through a proxy outlive a failover. Thread-safe.
+ */
+final class SqlEndpoint {
+  private static final int MAX_ENDPOINT_COUNT = 4096;
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REFUSAL_BACKOFF = Duration.ofMinutes(1);
+  private static final Map<SqlIdentity, SqlEndpoint> ENDPOINTS = new ConcurrentHashMap<>();
+
+  private final SqlIdentity address;
+  private volatile Target target;
+  private volatile long nextProbeMillis;
+
+  /** The store identity, and the route to it. */
+  record Target(SqlIdentity identity, SqlRoute route) {}
+
+  private SqlEndpoint(SqlIdentity address) {
+    this.address = address;
+    target = new Target(address, new SqlRoute(address.server(), "", SqlRoute.Role.UNKNOWN, ""));
+  }
+
+  static SqlEndpoint of(SqlIdentity address) {
+    if (ENDPOINTS.size() > MAX_ENDPOINT_COUNT) {
+      ENDPOINTS.clear();
+    }
+    return ENDPOINTS.computeIfAbsent(address, SqlEndpoint::new);
+  }
+
+  /** Returns the IP address, port and database of the URL. */
+  SqlIdentity getAddress() {
+    return address;
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  /**
+   * Asks the server for its identity, unless that was just done. {@code connection} must be new.
+   */
+  void refreshTarget(Connection connection) {
+    long nowMillis = System.currentTimeMillis();
+    if (nowMillis >= nextProbeMillis) {
+      try {
+        target = IdentityProbe.probeTarget(connection, address);
+        nextProbeMillis = nowMillis + PROBE_INTERVAL.toMillis();
+      } catch (SQLException refusal) {
+        nextProbeMillis = nowMillis + REFUSAL_BACKOFF.toMillis();
+        SqlCommand.countUnwatched(
+            "identity of " + address.server() + ": SQLSTATE " + refusal.getSQLState());
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.raceproof.system.store;
+
+import static org.awaitility.Awaitility.await;
+
+import com.example.deployed.RedisTopologies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+
+/** Replicas, Sentinel and Cluster are one store each, with production's settings in the catalog. */
+class RedisTopologyIT extends VerdictFixture {
+  private static final String HOST = "127.0.0.1";
+  private static final int SLOT_COUNT = 16384;
+
+  @Test
+  void confirmsEveryBugAndNoTwin() throws IOException {
+    List<String> bugs =
+        new ArrayList<>(
+            List.of(
+                "replica",
+                "sentinel-jedis",
+                "sentinel-lettuce",
+                "sentinel-redisson",
+                "cluster-jedis",
+                "cluster-lettuce",
+                "cluster-redisson",
+                "moved"));
+    try (Jedis primary = startRedis(1, "repl-diskless-sync-delay 0");
+        Jedis replica = startRedis(2, "replicaof " + HOST + " " + (servicePort + 1));
+        Jedis firstNode = startClusterNode(4);
+        Jedis secondNode = startClusterNode(5)) {
+      waitForReplication(replica);
+      try (Jedis sentinel =
+          startRedis(3, "sentinel monitor shop " + HOST + " " + (servicePort + 1) + " 1")) {
+        firstNode.clusterAddSlotsRange(0, SLOT_COUNT / 2);
+        secondNode.clusterAddSlotsRange(SLOT_COUNT / 2 + 1, SLOT_COUNT - 1);
+        firstNode.sendCommand(
+            redis.clients.jedis.Protocol.Command.CLUSTER,
+            "MEET",
+            HOST,
+            "" + (servicePort + 5),
+            "" + (servicePort + 7));
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    Stream.of(firstNode, secondNode)
+                            .allMatch(node -> node.clusterInfo().contains("cluster_state:ok"))
+                        && !sentinel.sentinelReplicas("shop").isEmpty());
+        startService(writeConfiguration("cluster", Map.of()));
+        moveSlot("moved:" + ENTITY_ID, firstNode, secondNode);
+        sendRequests(bugs, 2);
+        sendRequests(listFixedTwins(bugs), 2);
+        sentinel.sentinelRemove("shop");
+      }
+      replica.replicaofNoOne();
+      primary.replicaof(HOST, servicePort + 2);
+      waitForReplication(primary);
+      long failoverSecond = Instant.now().getEpochSecond();
+      await().until(() -> Instant.now().getEpochSecond() > failoverSecond);
+      sendRequests(List.of("failover", "failover-fixed"), 2);
+      bugs.add("failover");
+      waitForVerdicts(bugs, listFixedTwins(bugs), "refuted");
+    }
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of("-cp", CLASS_PATH, RedisTopologies.class.getName(), servicePort);
+  }
+
+  private static void moveSlot(String key, Jedis firstNode, Jedis secondNode) {
+    int slot = (int) firstNode.clusterKeySlot(key);
+    Jedis source = slot <= SLOT_COUNT / 2 ? firstNode : secondNode;
+    Jedis target = slot <= SLOT_COUNT / 2 ? secondNode : firstNode;
+    target.clusterSetSlotImporting(slot, source.clusterMyId());
+    target.clusterSetSlotNode(slot, target.clusterMyId());
+    source.clusterSetSlotNode(slot, target.clusterMyId());
+  }
+
+  private static void waitForReplication(Jedis replica) {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> replica.info("replication").contains("master_link_status:up"));
+  }
+
+  private Jedis startClusterNode(int portOffset) throws IOException {
+    return startRedis(
+        portOffset, "cluster-enabled yes\ncluster-port " + (servicePort + portOffset + 2));
+  }
+
+  private Jedis startRedis(int portOffset, String settings) throws IOException {
+    int port = servicePort + portOffset;
+    Path serverDirectory = Files.createDirectory(directory.resolve("redis" + port));
+    Path file =
+        Files.write(
+            serverDirectory.resolve("redis.conf"),
+            List.of("bind " + HOST, "port " + port, "dir " + serverDirectory, settings));
+    startProcess(
+        "redis",
+        "redis-server",
+        file,
+        settings.startsWith("sentinel") ? List.of("--sentinel") : List.of());
+    waitForPort(port);
+    return new Jedis(HOST, port);
+  }
+}
