@@ -99,8 +99,11 @@ class ExampleServiceTest {
     startService();
 
     assertThat(findTraces("balance:9")).containsExactlyInAnyOrder(page, pop);
-    assertThat(service.listExamples(List.of(new Resource("redis://other:6379/0", "balance:9", ""))))
+    assertThat(service.listExamples(List.of(new Resource("redis://store:6379/1", "balance:9", ""))))
         .isEmpty();
+    // Another shard, or the same store after a failover.
+    assertThat(service.listExamples(List.of(new Resource("redis://other:6379/0", "balance:9", ""))))
+        .hasSize(2);
   }
 
   @Test
