@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A segmented append-only log with group commit. The index holds only fsynced records. A segment
  * gets no more appends after a restart or a failed write, so a torn tail never precedes new data.
- * Confined to the collector's thread, except {@link #readBatch}.
+ * Confined to the collector's thread, except {@link #readBatch} and {@link #readPrefix}.
  */
 public final class BatchLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchLog.class);
@@ -116,14 +116,26 @@ public final class BatchLog {
    * Returns the batch of {@code entry}, or null if it is unreadable. Blocks; call it from a worker.
    */
   public @Nullable Batch readBatch(LogEntry entry) {
+    LogRecord record = LogRecord.decodeRecord(readRange(entry, 0, entry.getLength()), 0);
+    return record == null ? null : Batch.decode(record.batch());
+  }
+
+  /** Like {@link #readBatch}, but reads no payload. */
+  public @Nullable Batch readPrefix(LogEntry entry) {
+    byte[] prefix = readRange(entry, LogRecord.HEADER_BYTES, entry.prefixLength);
+    return prefix.length == entry.prefixLength
+            && LogEntry.computeChecksum(prefix, prefix.length) == entry.prefixChecksum
+        ? Batch.decodePrefix(prefix)
+        : null;
+  }
+
+  /** Returns no bytes after an I/O error. {@code offset} is relative to the entry's record. */
+  private byte[] readRange(LogEntry entry, int offset, int length) {
     try {
-      LogRecord record =
-          LogRecord.decodeRecord(
-              disk.readBytes(entry.segmentId, entry.offset, entry.getLength()), 0);
-      return record == null ? null : Batch.decode(record.batch());
+      return disk.readBytes(entry.segmentId, entry.offset + offset, length);
     } catch (IOException e) {
       LOGGER.debug("Reading {} from segment {} failed", entry.getBatchId(), entry.segmentId, e);
-      return null;
+      return new byte[0];
     }
   }
 

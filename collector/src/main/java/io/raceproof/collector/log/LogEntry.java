@@ -2,6 +2,7 @@ package io.raceproof.collector.log;
 
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchId;
+import java.util.zip.CRC32C;
 
 /**
  * The index entry of one durable copy of a batch. The location is immutable and may be read by any
@@ -13,6 +14,11 @@ public final class LogEntry {
 
   final long segmentId;
   final int offset;
+
+  /** The extent and checksum of the part of the batch that a shuffle reads. */
+  final int prefixLength;
+
+  final int prefixChecksum;
   private final int length;
   private final long receivedMicros;
   private final BatchId batchId;
@@ -27,11 +33,19 @@ public final class LogEntry {
   LogEntry(long segmentId, int offset, LogRecord record, Batch batch) {
     this.segmentId = segmentId;
     this.offset = offset;
+    this.prefixLength = batch.getPrefixLength();
+    this.prefixChecksum = computeChecksum(batch.bytes().unwrap(), prefixLength);
     this.length = record.getLength();
     this.receivedMicros = record.receivedMicros();
     this.batchId = batch.header().id();
     this.createdMicros = batch.header().createdMicros();
     this.eventCount = batch.header().eventCount();
+  }
+
+  static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
   }
 
   public BatchId getBatchId() {

@@ -1,6 +1,7 @@
 package io.raceproof.collector.shuffle;
 
 import io.raceproof.analysis.window.BatchReceipt;
+import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.batch.AccessCursor;
 import io.raceproof.protocol.batch.AccessSite;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -26,6 +28,10 @@ import java.util.stream.Collectors;
  * </pre>
  */
 final class ChunkWriter {
+  /** Reading and skipping a batch costs about as much as delivering this many partitions. */
+  private static final int MIN_COST_PARTITION_COUNT = 32;
+
+  private final Map<Long, Long> movedCountsByEpoch = new HashMap<>();
   private final ClusterMap map;
   private final int[] ownerIndexes = new int[ClusterMap.PARTITION_COUNT];
   private final long[] partitionEpochs = new long[ClusterMap.PARTITION_COUNT];
@@ -45,6 +51,18 @@ final class ChunkWriter {
     accessCounts = new int[ids.size()];
   }
 
+  /** Returns the length of {@code entry}, scaled by the share of the partitions that need it. */
+  long estimateCostBytes(LogEntry entry) {
+    long movedCount =
+        movedCountsByEpoch.computeIfAbsent(
+            entry.getShuffledEpoch(),
+            shuffledEpoch ->
+                Arrays.stream(partitionEpochs).filter(epoch -> epoch > shuffledEpoch).count());
+    return entry.getLength()
+        * Math.max(MIN_COST_PARTITION_COUNT, movedCount)
+        / ClusterMap.PARTITION_COUNT;
+  }
+
   /**
    * Adds the accesses whose partitions have moved after {@code shuffledEpoch}, and returns the
    * patterns of all accesses. A malformed batch throws and adds nothing.
@@ -54,12 +72,12 @@ final class ChunkWriter {
     for (ByteWriter writer : accesses) {
       writer.clear();
     }
-    for (AccessCursor cursor = new AccessCursor(batch.sections()); cursor.moveToNext(); ) {
-      int partition = ClusterMap.getPartition(cursor.getAccess().getKeyHash());
-      if (partitionEpochs[partition] > shuffledEpoch) {
-        cursor.getAccess().writeTo(accesses[ownerIndexes[partition]]);
-        accessCounts[ownerIndexes[partition]]++;
-      }
+    LongPredicate hasMoved =
+        keyHash -> partitionEpochs[ClusterMap.getPartition(keyHash)] > shuffledEpoch;
+    for (AccessCursor cursor = new AccessCursor(batch.sections()); cursor.moveToNext(hasMoved); ) {
+      int ownerIndex = ownerIndexes[ClusterMap.getPartition(cursor.getAccess().getKeyHash())];
+      cursor.getAccess().writeTo(accesses[ownerIndex]);
+      accessCounts[ownerIndex]++;
     }
     for (int index = 0; index < chunks.length; index++) {
       if (accessCounts[index] > 0) {

@@ -112,7 +112,7 @@ final class ShufflePipeline {
       sendRound();
     }
     backlogged = queue.peekFirst() != null;
-    queue.prefetchItems(roundBytes, this::sendRounds);
+    queue.prefetchItems(roundBytes, writer::estimateCostBytes, this::sendRounds);
   }
 
   void handleReply(Member sender, PeerMessage.ShuffleReply reply) {
@@ -164,7 +164,8 @@ final class ShufflePipeline {
     Round round =
         new Round(
             new ArrayList<>(), new ArrayList<>(), List.copyOf(confirmedItems), new HashMap<>());
-    queue.drainItems(roundBytes, (item, batch) -> addToRound(round, item, batch));
+    queue.drainItems(
+        roundBytes, writer::estimateCostBytes, (item, batch) -> addToRound(round, item, batch));
     round.unconfirmed.putAll(writer.createRequests(roundId, confirmedReceipts));
     confirmedItems.clear();
     confirmedReceipts.clear();

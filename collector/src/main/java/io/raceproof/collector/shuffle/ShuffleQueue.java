@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,10 @@ final class ShuffleQueue {
       this.entry = entry;
       this.queuedMicros = queuedMicros;
       this.replayed = replayed;
+    }
+
+    private int getCachedBytes() {
+      return batch == null ? 0 : batch.bytes().length();
     }
   }
 
@@ -90,16 +95,18 @@ final class ShuffleQueue {
   }
 
   /**
-   * Removes about {@code maxBytes} of loaded items. An unreadable one is passed with a null batch.
+   * Removes loaded items whose {@code costs} total about {@code maxBytes}. An unreadable one is
+   * passed with a null batch.
    */
-  void drainItems(long maxBytes, BiConsumer<Item, @Nullable Batch> consumer) {
+  void drainItems(
+      long maxBytes, ToLongFunction<LogEntry> costs, BiConsumer<Item, @Nullable Batch> consumer) {
     long bytes = 0;
     for (int count = 0;
         count < MAX_ROUND_ITEM_COUNT && bytes < maxBytes && hasLoadedItem();
         count++) {
       Item item = items.removeFirst();
-      bytes += item.entry.getLength();
-      cachedBytes -= item.entry.getLength();
+      bytes += costs.applyAsLong(item.entry);
+      cachedBytes -= item.getCachedBytes();
       consumer.accept(item, item.batch);
       item.batch = null;
       item.loaded = false;
@@ -110,7 +117,7 @@ final class ShuffleQueue {
    * Reads the uncached batches among the first {@code maxBytes}, if any, then runs {@code
    * onLoaded}.
    */
-  void prefetchItems(long maxBytes, Runnable onLoaded) {
+  void prefetchItems(long maxBytes, ToLongFunction<LogEntry> costs, Runnable onLoaded) {
     List<Item> missing = new ArrayList<>();
     long bytes = 0;
     Iterator<Item> iterator = items.iterator();
@@ -118,7 +125,7 @@ final class ShuffleQueue {
         !reading && count < MAX_ROUND_ITEM_COUNT && bytes < maxBytes && iterator.hasNext();
         count++) {
       Item item = iterator.next();
-      bytes += item.entry.getLength();
+      bytes += costs.applyAsLong(item.entry);
       if (!item.loaded) {
         missing.add(item);
       }
@@ -128,7 +135,8 @@ final class ShuffleQueue {
     }
     reading = true;
     reader.submitTask(
-        () -> missing.stream().map(item -> Optional.ofNullable(log.readBatch(item.entry))).toList(),
+        () ->
+            missing.stream().map(item -> Optional.ofNullable(log.readPrefix(item.entry))).toList(),
         batches -> {
           for (int index = 0; index < missing.size(); index++) {
             cacheBatch(missing.get(index), batches.get(index).orElse(null));
@@ -142,6 +150,6 @@ final class ShuffleQueue {
   private void cacheBatch(Item item, @Nullable Batch batch) {
     item.batch = batch;
     item.loaded = true;
-    cachedBytes += item.entry.getLength();
+    cachedBytes += item.getCachedBytes();
   }
 }

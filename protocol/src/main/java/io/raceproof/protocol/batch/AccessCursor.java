@@ -3,6 +3,7 @@ package io.raceproof.protocol.batch;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.FormatException;
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
 
 /** Iterates over a batch's accesses. Not thread-safe. */
 public final class AccessCursor {
@@ -22,17 +23,25 @@ public final class AccessCursor {
    * Moves to the next access and returns whether there is one, or throws {@link FormatException}.
    */
   public boolean moveToNext() {
-    if (reader.remaining() == 0) {
-      return false;
+    return moveToNext(keyHash -> true);
+  }
+
+  /** Skips the accesses whose key hash {@code keyFilter} rejects, without decoding their tails. */
+  public boolean moveToNext(LongPredicate keyFilter) {
+    while (reader.remaining() > 0) {
+      startMicros += reader.readSignedVarLong();
+      long keyHash = sections.keyHashes()[reader.readIndex(sections.keyHashes().length)];
+      int siteIndex = reader.readIndex(sections.sites().size());
+      int traceIndex = reader.readIndex(sections.traceIds().length);
+      if (keyFilter.test(keyHash)) {
+        access.setHead(
+            keyHash, sections.sites().get(siteIndex), sections.traceIds()[traceIndex], startMicros);
+        access.readTail(reader.readSection());
+        return true;
+      }
+      reader.skipBytes(reader.readVarInt());
     }
-    startMicros += reader.readSignedVarLong();
-    access.setHead(
-        sections.keyHashes()[reader.readIndex(sections.keyHashes().length)],
-        sections.sites().get(reader.readIndex(sections.sites().size())),
-        sections.traceIds()[reader.readIndex(sections.traceIds().length)],
-        startMicros);
-    access.readTail(reader.readSection());
-    return true;
+    return false;
   }
 
   /** Returns the view that each move updates. */

@@ -68,6 +68,17 @@ public final class Batch {
     return new Batch(bytes);
   }
 
+  /**
+   * Decodes the first {@link #getPrefixLength} bytes of a batch as a batch without a payload. The
+   * caller must verify {@code prefix}.
+   */
+  public static Batch decodePrefix(byte[] prefix) {
+    // Both of the payload's lengths are a zero byte.
+    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 2);
+    ByteBuffer.wrap(bytes).putInt(CHECKSUM_OFFSET, computeChecksum(bytes));
+    return new Batch(Bytes.wrap(bytes));
+  }
+
   static int computeChecksum(byte[] batch) {
     CRC32C checksum = new CRC32C();
     checksum.update(batch, HEADER_OFFSET, batch.length - HEADER_OFFSET);
@@ -84,6 +95,11 @@ public final class Batch {
 
   public BatchSections sections() {
     return sections;
+  }
+
+  /** Returns the number of bytes through the end of the access section. */
+  public int getPrefixLength() {
+    return sections.accesses().arrayOffset() + sections.accesses().limit();
   }
 
   public void readAccesses(Consumer<AccessRecord> consumer) {
