@@ -4,6 +4,7 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -58,8 +59,29 @@ final class JobSelector {
     this.untested = untested;
   }
 
-  Optional<Job> selectJob(
-      ControllerState state, Set<Long> leasedJobIds, Set<String> warmServices, int slotCount) {
+  /** {@code slotCount} is the total of all workers. */
+  record Request(String workerId, Set<String> warmServices, int slotCount, Instant now) {}
+
+  /** A straggler with an anomaly precedes all but new anomalies. Other ones get only idle slots. */
+  Optional<Job> selectJob(ControllerState state, LeaseTable leases, Request request) {
+    Optional<Job> waiting = selectWaitingJob(state, leases, request);
+    return leases
+        .streamStragglers(request.workerId(), request.now())
+        .flatMap(id -> state.getJobs().findJob(id).stream())
+        .filter(job -> job.priority().compareTo(Priority.RERUN) < 0 && !isLarge(job))
+        .filter(
+            job ->
+                waiting.isEmpty()
+                    || (job.witnessClass().isAnomalous()
+                        && waiting.get().priority() != Priority.NEW_ANOMALY))
+        .min(Comparator.comparing(Job::priority))
+        .or(() -> waiting);
+  }
+
+  private Optional<Job> selectWaitingJob(
+      ControllerState state, LeaseTable leases, Request request) {
+    Set<Long> leasedJobIds = leases.listLeasedJobIds();
+    int slotCount = request.slotCount();
     boolean admitsLargeJob =
         leasedJobIds.stream()
                 .flatMap(id -> state.getJobs().findJob(id).stream())
@@ -73,7 +95,8 @@ final class JobSelector {
       jobCountsByKey.merge(job.witness().keyHash(), 1, Integer::sum);
       if (leasedJobIds.contains(job.id())) {
         runningCounts.merge(job.groupId(), 1, Integer::sum);
-      } else if (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY) {
+      } else if (!leases.isBackingOff(job.id(), request.now())
+          && (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY)) {
         waiting.computeIfAbsent(job.priority(), unused -> new ArrayList<>()).add(job);
       }
     }
@@ -102,7 +125,7 @@ final class JobSelector {
                     (long) runningCounts.getOrDefault(job.groupId(), 0)
                         + countTestedClasses(state, job),
                     job.services().stream()
-                        .filter(service -> !warmServices.contains(service))
+                        .filter(service -> !request.warmServices().contains(service))
                         .count()))
         .min(
             Comparator.comparingLong(RankedJob::replayCount)

@@ -15,7 +15,6 @@ import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,19 +29,13 @@ import org.jspecify.annotations.Nullable;
  * journal/replay-scheduling.md.
  */
 final class LeaseService implements ReplayQueue {
-  static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
-
-  /** Bounds the damage of a job that kills its worker. */
-  static final int MAX_EXPIRIES = 5;
+  /** Applies to a worker that has stopped sending node reports too. */
+  private static final Duration DOWN_WORKER_TIMEOUT = Duration.ofSeconds(4);
 
   private final StateAccess access;
   private final NodeService nodes;
-  private final Map<Long, Lease> leases = new HashMap<>();
-  private final Map<Long, Integer> expiryCounts = new HashMap<>();
+  private final LeaseTable leases = new LeaseTable();
   private final JobSelector selector;
-
-  /** {@code buildFingerprints} are the worker's at the start of the job. */
-  private record Lease(Instant expiresAt, Map<String, Long> buildFingerprints) {}
 
   /** {@code report} is null unless {@code job} is a rerun. */
   private record LeasedJob(Job job, @Nullable StoredBundle report) {
@@ -77,14 +70,18 @@ final class LeaseService implements ReplayQueue {
     Optional<LeasedJob> leased =
         access.callLocked(
             state -> {
+              Instant now = access.getTime();
               Job job =
-                  selector.selectJob(state, leases.keySet(), warmServices, slotCount).orElse(null);
+                  selector
+                      .selectJob(
+                          state,
+                          leases,
+                          new JobSelector.Request(workerId, warmServices, slotCount, now))
+                      .orElse(null);
               if (job == null) {
                 return Optional.empty();
               }
-              leases.put(
-                  job.id(),
-                  new Lease(access.getTime().plus(LEASE_TIMEOUT), getFingerprints(workerId)));
+              leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
               return Optional.of(LeasedJob.of(state, job));
             });
     return leased.isPresent() ? leased.get().readJob(access) : null;
@@ -95,10 +92,7 @@ final class LeaseService implements ReplayQueue {
     access.runLocked(
         state -> {
           if (state.getJobs().findJob(jobId).isPresent()) {
-            leases.put(
-                jobId,
-                new Lease(
-                    access.getTime().plus(LEASE_TIMEOUT), getJobFingerprints(workerId, jobId)));
+            leases.extendLease(jobId, workerId, getFingerprints(workerId), access.getTime());
           }
         });
   }
@@ -113,6 +107,9 @@ final class LeaseService implements ReplayQueue {
                       state.getJobs().findJob(jobId).map(Job::services).orElse(List.of()));
               if (verdict instanceof Verdict.Confirmed confirmed) {
                 services.addAll(confirmed.proof().listServices());
+                leases
+                    .findLease(jobId, workerId)
+                    .ifPresent(lease -> leases.recordProof(lease, access.getTime()));
               }
               Map<String, Long> relevant = new TreeMap<>(getJobFingerprints(workerId, jobId));
               relevant.keySet().retainAll(services);
@@ -135,45 +132,44 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
-  void expireLeases() throws IOException {
+  void expireLeases() {
     Instant now = access.getTime();
-    List<Long> abandonedJobIds =
-        access.callLocked(
-            state -> {
-              leases.keySet().removeIf(jobId -> state.getJobs().findJob(jobId).isEmpty());
-              expiryCounts.keySet().removeIf(jobId -> state.getJobs().findJob(jobId).isEmpty());
-              List<Long> expired =
-                  leases.entrySet().stream()
-                      .filter(entry -> entry.getValue().expiresAt().isBefore(now))
-                      .map(Map.Entry::getKey)
-                      .toList();
-              for (long jobId : expired) {
-                leases.remove(jobId);
-                expiryCounts.merge(jobId, 1, Integer::sum);
-              }
-              return expired.stream()
-                  .filter(jobId -> expiryCounts.getOrDefault(jobId, 0) >= MAX_EXPIRIES)
-                  .toList();
-            });
-    for (long jobId : abandonedJobIds) {
-      Verdict verdict =
-          new Verdict.Inconclusive(
-              "the replay's lease expired " + MAX_EXPIRIES + " times without a verdict",
-              "see the sandbox workers' logs");
-      access.commitCommand(new StateCommand.CompleteJob(jobId, verdict, Map.of(), now));
-    }
+    access.runLocked(
+        state ->
+            leases.expireLeases(
+                state.getJobs(),
+                (workerId, lease) ->
+                    lease
+                        .renewedAt()
+                        .plus(
+                            nodes.findLiveReport(workerId).isPresent()
+                                ? LeaseTable.LEASE_TIMEOUT
+                                : DOWN_WORKER_TIMEOUT)
+                        .isBefore(now),
+                now));
+  }
+
+  /** Returns the findings whose replays keep losing their workers. The caller holds the lock. */
+  List<String> listFailingFindingIds(ControllerState state) {
+    return leases
+        .streamFailingJobIds()
+        .flatMap(id -> state.getJobs().findJob(id).stream())
+        .map(Job::groupId)
+        .distinct()
+        .toList();
   }
 
   /** The caller holds the state's lock. */
   boolean isLeased(Job job) {
-    return leases.containsKey(job.id());
+    return leases.listLeasedJobIds().contains(job.id());
   }
 
   private Map<String, Long> getJobFingerprints(String workerId, long jobId) {
-    Lease lease = leases.get(jobId);
-    return lease == null || lease.buildFingerprints().isEmpty()
-        ? getFingerprints(workerId)
-        : lease.buildFingerprints();
+    return leases
+        .findLease(jobId, workerId)
+        .map(LeaseTable.Lease::buildFingerprints)
+        .filter(known -> !known.isEmpty())
+        .orElseGet(() -> getFingerprints(workerId));
   }
 
   private Map<String, Long> getFingerprints(String workerId) {

@@ -1,5 +1,6 @@
 package io.raceproof.controller.raft;
 
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.json.Json;
 import java.io.Closeable;
@@ -9,8 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +29,17 @@ public final class RaftNode implements Consensus, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final RaftSettings settings;
   private final PeerTransport transport;
   private final ReplicatedState state;
   private final PeriodicTask supervisor;
+  private final LeaderMonitor monitor = new LeaderMonitor();
+  private final PeriodicTask prober;
+  private final ExecutorService probeThreads =
+      Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
+  private long nextTransferNanos = System.nanoTime();
   private volatile Replica replica;
   private long openedAtNanos = System.nanoTime();
 
@@ -40,10 +51,13 @@ public final class RaftNode implements Consensus, Closeable {
     replica = new Replica(settings, transport, state);
     supervisor =
         PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
+    prober = PeriodicTask.start("raft-prober", LeaderMonitor.PROBE_INTERVAL, this::probeVoters);
   }
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
-    return requireReplica().handleRequest(method, request);
+    return method == PeerMethod.PROBE_LINK
+        ? Json.encodeValue(monitor.getDelays())
+        : requireReplica().handleRequest(method, request);
   }
 
   @Override
@@ -123,6 +137,25 @@ public final class RaftNode implements Consensus, Closeable {
     }
   }
 
+  /** Hands the leadership to a follower if this node is the slow one. */
+  private void probeVoters() throws IOException {
+    List<Voter> voters = getStatus().voters();
+    monitor.retainPeers(voters.stream().map(Voter::id).collect(Collectors.toSet()));
+    voters.stream()
+        .filter(voter -> !voter.id().equals(getNodeId()))
+        .forEach(voter -> probeThreads.execute(() -> monitor.probePeer(voter, transport)));
+    Optional<String> successorId = monitor.findSuccessor(getNodeId(), voters.size());
+    if (successorId.isPresent() && isLeader() && System.nanoTime() - nextTransferNanos >= 0) {
+      nextTransferNanos = System.nanoTime() + TRANSFER_INTERVAL_NANOS;
+      LOG.warn(
+          "Transferring the leadership to {}: the followers' round trips to {} are outliers: {}",
+          successorId.get(),
+          getNodeId(),
+          monitor.describeDelays());
+      replica.transferLeadership(successorId.get());
+    }
+  }
+
   private void reopenReplica() throws IOException {
     if (System.nanoTime() - openedAtNanos >= REOPEN_INTERVAL_NANOS) {
       LOG.warn("The Raft replica of {} has stopped; reopening it", settings.nodeId());
@@ -157,6 +190,8 @@ public final class RaftNode implements Consensus, Closeable {
   @Override
   public void close() throws IOException {
     supervisor.close();
+    prober.close();
+    probeThreads.shutdownNow();
     replica.close();
   }
 }

@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -171,6 +172,19 @@ final class Replica implements Closeable {
                 callIds.incrementAndGet(),
                 toRaftPeers(voters))),
         ADMIN_TIMEOUT);
+  }
+
+  void transferLeadership(String successorId) throws IOException {
+    awaitReply(
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                callIds.incrementAndGet(),
+                RaftPeerId.valueOf(successorId),
+                REQUEST_TIMEOUT.toMillis())),
+        REQUEST_TIMEOUT);
   }
 
   boolean isSnapshotDue() {

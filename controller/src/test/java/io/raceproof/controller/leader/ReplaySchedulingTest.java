@@ -17,6 +17,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,7 +220,10 @@ class ReplaySchedulingTest {
     ReplayJob job = leader.leaseJob();
     leader.startTerm();
     leader.getService(ReplayQueue.class).renewLease(TestLeader.WORKER, job.jobId());
-    leader.advanceSeconds(9);
+    for (int second = 0; second < 9; second++) {
+      leader.reportWorker(TestLeader.WORKER, 1);
+      leader.advanceSeconds(1);
+    }
     assertThat(leader.leaseJob()).isNull();
 
     leader.advanceSeconds(2);
@@ -231,15 +235,39 @@ class ReplaySchedulingTest {
   }
 
   @Test
-  void jobThatKeepsKillingWorkersBecomesInconclusive() throws IOException {
+  void jobOutlivesManyKilledWorkersWithBackoff() throws IOException {
     leader.submitWitness(createAnomaly(1));
-    for (int attempt = 0; attempt < LeaseService.MAX_EXPIRIES; attempt++) {
-      assertThat(leader.leaseJob()).isNotNull();
-      leader.advanceSeconds(11);
+    ReplayJob job = leader.leaseJob();
+    List<Integer> waitSeconds = new ArrayList<>();
+    for (int kill = 0; kill < 7; kill++) {
+      int seconds = 0;
+      for (; leader.leaseJob() == null && seconds < 200; seconds++) {
+        leader.advanceSeconds(1);
+      }
+      waitSeconds.add(seconds);
+    }
+    assertThat(waitSeconds).containsExactly(5, 5, 10, 15, 25, 45, 85);
+
+    leader.completeJob(job, Samples.createConfirmed("cause"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void jobOfASlowWorkerGetsOneBackupOnAnotherWorker() throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    leader.submitWitness(createAnomaly(1));
+    ReplayJob job = queue.leaseJob("slow", Set.of());
+    for (int second = 0; second <= LeaseTable.MIN_BACKUP_DELAY.toSeconds(); second++) {
+      assertThat(queue.leaseJob("second", Set.of())).isNull();
+      queue.renewLease("slow", job.jobId());
+      leader.advanceSeconds(1);
     }
 
-    assertThat(leader.leaseJob()).isNull();
-    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+    assertThat(queue.leaseJob("slow", Set.of())).isNull();
+    assertThat(queue.leaseJob("second", Set.of())).isEqualTo(job);
+    assertThat(queue.leaseJob("third", Set.of())).isNull();
+    queue.completeJob("second", job.jobId(), Samples.createConfirmed("cause"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
   }
 
   private Witness leaseWitness() throws IOException {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +38,9 @@ final class RaftCluster implements AutoCloseable {
   private final Map<String, CommandList> states = new ConcurrentHashMap<>();
   private final ExecutorService network = Executors.newCachedThreadPool();
 
+  /** The nodes whose links add 250 ms to a large request. */
+  final Set<String> slowIds = ConcurrentHashMap.newKeySet();
+
   RaftCluster(Path directory, String... ids) throws IOException {
     this.directory = directory;
     voters = Stream.of(ids).map(id -> new Voter(id, id)).toList();
@@ -49,7 +54,10 @@ final class RaftCluster implements AutoCloseable {
           id,
           new RaftNode(
               new RaftSettings(id, voters, directory.resolve(id), ELECTION_TIMEOUT),
-              this::sendRequest,
+              (address, method, request, timeout) -> {
+                delayRequest(id, address, request);
+                return sendRequest(address, method, request, timeout);
+              },
               states.get(id)));
     }
   }
@@ -131,6 +139,12 @@ final class RaftCluster implements AutoCloseable {
       throw new IOException(e);
     } catch (InterruptedException e) {
       throw new InterruptedIOException();
+    }
+  }
+
+  private void delayRequest(String senderId, String receiverId, byte[] request) {
+    if (request.length > 10_000 && (slowIds.contains(senderId) || slowIds.contains(receiverId))) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(250));
     }
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +37,28 @@ class RaftNodeTest {
   @AfterEach
   void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void slowLeaderHandsOverToAFollower() {
+    String slowId =
+        await()
+            .atMost(RaftCluster.TIMEOUT)
+            .until(cluster::findLeader, Optional::isPresent)
+            .orElseThrow()
+            .getNodeId();
+    cluster.slowIds.add(slowId);
+
+    await()
+        .atMost(RaftCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster
+                    .findLeader()
+                    .filter(leader -> !leader.getNodeId().equals(slowId))
+                    .isPresent());
+    cluster.commitRange(50, 60);
+    cluster.waitForCommands(IntStream.range(0, 60), "a", "b", "c");
   }
 
   @Test

@@ -1,0 +1,122 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.JobTable;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Which workers run which jobs. A job that runs unusually long gets a backup lease on another
+ * worker, and one whose leases keep expiring is retried with backoff. Callers hold the state's
+ * lock.
+ */
+final class LeaseTable {
+  static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration MIN_BACKUP_DELAY = Duration.ofSeconds(8);
+
+  private static final int PROOF_SAMPLE_COUNT = 32;
+  private static final int IMMEDIATE_RETRY_COUNT = 2;
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final int MAX_RETRY_DOUBLING_COUNT = 10;
+
+  /** {@code buildFingerprints} are the worker's at the start of the job. */
+  record Lease(Instant startedAt, Instant renewedAt, Map<String, Long> buildFingerprints) {}
+
+  private record Expiries(int count, Instant retryAt) {}
+
+  /** By job id, then by worker id. */
+  private final Map<Long, Map<String, Lease>> leases = new LinkedHashMap<>();
+
+  private final Map<Long, Expiries> expiries = new HashMap<>();
+  private final Deque<Duration> proofDurations = new ArrayDeque<>();
+
+  Set<Long> listLeasedJobIds() {
+    return leases.keySet();
+  }
+
+  Optional<Lease> findLease(long jobId, String workerId) {
+    return Optional.ofNullable(leases.getOrDefault(jobId, Map.of()).get(workerId));
+  }
+
+  /** Starts or renews a lease. */
+  void extendLease(long jobId, String workerId, Map<String, Long> fingerprints, Instant now) {
+    leases
+        .computeIfAbsent(jobId, unused -> new HashMap<>())
+        .merge(
+            workerId,
+            new Lease(now, now, fingerprints),
+            (first, renewal) ->
+                new Lease(
+                    first.startedAt(),
+                    now,
+                    first.buildFingerprints().isEmpty()
+                        ? fingerprints
+                        : first.buildFingerprints()));
+  }
+
+  void recordProof(Lease lease, Instant now) {
+    proofDurations.add(Duration.between(lease.startedAt(), now));
+    if (proofDurations.size() > PROOF_SAMPLE_COUNT) {
+      proofDurations.remove();
+    }
+  }
+
+  /** Returns the jobs that one other worker has run for twice as long as the median proof took. */
+  Stream<Long> streamStragglers(String workerId, Instant now) {
+    Duration median =
+        proofDurations.stream()
+            .sorted()
+            .skip(proofDurations.size() / 2)
+            .findFirst()
+            .orElse(Duration.ZERO);
+    Instant cutoff = now.minus(Collections.max(List.of(MIN_BACKUP_DELAY, median.multipliedBy(2))));
+    return leases.entrySet().stream()
+        .filter(entry -> entry.getValue().size() == 1 && !entry.getValue().containsKey(workerId))
+        .filter(entry -> entry.getValue().values().iterator().next().startedAt().isBefore(cutoff))
+        .map(Map.Entry::getKey);
+  }
+
+  /** Whether the job must wait, because it may be what kills its workers. */
+  boolean isBackingOff(long jobId, Instant now) {
+    Expiries known = expiries.get(jobId);
+    return known != null && now.isBefore(known.retryAt());
+  }
+
+  Stream<Long> streamFailingJobIds() {
+    return expiries.entrySet().stream()
+        .filter(entry -> entry.getValue().count() > IMMEDIATE_RETRY_COUNT)
+        .map(Map.Entry::getKey);
+  }
+
+  /** Removes the leases of finished jobs, and those that {@code isExpired} selects by worker id. */
+  void expireLeases(JobTable jobs, BiPredicate<String, Lease> isExpired, Instant now) {
+    leases.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
+    expiries.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
+    leases.forEach(
+        (jobId, holders) -> {
+          holders.entrySet().removeIf(entry -> isExpired.test(entry.getKey(), entry.getValue()));
+          if (holders.isEmpty()) {
+            expiries.compute(
+                jobId, (id, known) -> createExpiries(known == null ? 1 : known.count() + 1, now));
+          }
+        });
+    leases.values().removeIf(Map::isEmpty);
+  }
+
+  private static Expiries createExpiries(int count, Instant now) {
+    int doublingCount = Math.min(MAX_RETRY_DOUBLING_COUNT, count - IMMEDIATE_RETRY_COUNT - 1);
+    return new Expiries(
+        count,
+        doublingCount < 0 ? now : now.plus(FIRST_RETRY_DELAY.multipliedBy(1L << doublingCount)));
+  }
+}
