@@ -20,6 +20,7 @@ public final class EmitterSession {
   public static final long TICK_MICROS = 50_000;
 
   private static final long BATCH_INTERVAL_MICROS = 250_000;
+  private static final long WINDOW_MICROS = 1_000_000;
   private static final long FAILOVER_MICROS = 2_000_000;
   private static final long MAX_HANDSHAKE_MICROS = 16_000_000;
   private static final long MAX_PROBE_INTERVAL_MICROS = 8_000_000;
@@ -274,6 +275,11 @@ public final class EmitterSession {
       batcher.sealEvents(startMicros, closing);
       lastSealIssued = closing;
       nextBatchMicros = now + BATCH_INTERVAL_MICROS - TICK_MICROS / 2;
+      if (now < overloadedUntilMicros) {
+        // Otherwise a window's seal would queue behind up to 250 ms of the next window's events.
+        nextBatchMicros =
+            Math.min(nextBatchMicros, now + WINDOW_MICROS - clock.readMicros() % WINDOW_MICROS);
+      }
     } else if (outbox.getStoredBytes() < settings.bufferBytes() / 3) {
       batcher.encodeBacklog(startMicros);
     }

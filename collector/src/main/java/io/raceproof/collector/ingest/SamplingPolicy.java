@@ -13,8 +13,7 @@ import java.util.Map;
 /**
  * Decides when the whole fleet pauses recording: when most collectors keep refusing batches and
  * emitters fall behind. Once their backlogs are stored or late, recording resumes everywhere at the
- * same second, until the new backlog would miss the window deadline. The recorded share of time
- * thus adapts to the capacity. Confined to the collector's thread.
+ * same second, for at least one slice. Confined to the collector's thread.
  */
 final class SamplingPolicy {
   private static final long LATE_MICROS = CollectorSettings.DEFAULT.getWindowDeadlineMicros();
@@ -25,14 +24,6 @@ final class SamplingPolicy {
   private static final long LEASE_MICROS = 1_300_000;
   private static final long SLICE_MICROS = 10_000_000;
 
-  /** Events that start in a slice's first second end within this time, or are never sampled out. */
-  private static final long MIN_SLICE_MICROS = 2_000_000;
-
-  /**
-   * A slice ends early if storing its backlog would take longer. More events would only be late.
-   */
-  private static final double MAX_DRAIN_MICROS = 10_000_000;
-
   /** One slice of this many is recorded even if the overload never ends. */
   private static final int MAX_PERIOD = 16;
 
@@ -41,6 +32,9 @@ final class SamplingPolicy {
 
   /** The emitters whose latest timely batch had waited, and when that observation expires. */
   private final Map<Long, Long> backlogExpiryByEmitter = new HashMap<>();
+
+  /** A slice that starts while one of these is full would have no complete window. */
+  private final Map<Long, EmitterBuffer> overflowedBuffers = new HashMap<>();
 
   private long recoveringUntilMicros;
   private long laggingUntilMicros;
@@ -65,19 +59,28 @@ final class SamplingPolicy {
     long now = scheduler.getMonotonicMicros();
     long ageMicros =
         header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
-    if (ageMicros <= BACKLOG_MICROS) {
-      removeEmitter(header.id().emitterId());
-    } else if (!isLate(header)) {
-      backlogExpiryByEmitter.put(header.id().emitterId(), now + MAX_LAG_MICROS);
+    long emitterId = header.id().emitterId();
+    boolean overflowed =
+        !header.gaps().isEmpty()
+            && header.gaps().stream().anyMatch(gap -> gap.cause() == Gap.Cause.BUFFER_FULL);
+    if (overflowed && !isLate(header)) {
+      overflowedBuffers.put(emitterId, new EmitterBuffer(header));
+    }
+    EmitterBuffer buffer = overflowedBuffers.get(emitterId);
+    if (buffer != null) {
+      buffer.observeBatch(header);
+    }
+    if ((buffer != null && buffer.isFull()) || (ageMicros > BACKLOG_MICROS && !isLate(header))) {
+      backlogExpiryByEmitter.put(emitterId, now + MAX_LAG_MICROS);
+    } else if (ageMicros <= BACKLOG_MICROS) {
+      backlogExpiryByEmitter.remove(emitterId);
     }
 
     // Emitters send late batches only when nothing else waits, so those show no lack of capacity.
     if (scheduler.getWallMicros() - header.createdMicros() >= LATE_MICROS + MAX_LAG_MICROS) {
       return;
     }
-    if (ageMicros > MAX_LAG_MICROS
-        || (!header.gaps().isEmpty()
-            && header.gaps().stream().anyMatch(gap -> gap.cause() == Gap.Cause.BUFFER_FULL))) {
+    if (ageMicros > MAX_LAG_MICROS || overflowed) {
       laggingUntilMicros = now + LAG_HOLD_MICROS;
     }
     if (header.createdMicros() > frame.untilMicros()) {
@@ -87,6 +90,7 @@ final class SamplingPolicy {
   }
 
   void removeEmitter(long emitterId) {
+    overflowedBuffers.remove(emitterId);
     backlogExpiryByEmitter.remove(emitterId);
   }
 
@@ -112,13 +116,10 @@ final class SamplingPolicy {
 
     long sliceMicros = wallMicros - frame.untilMicros();
     boolean starts =
-        sliceMicros < SLICE_MICROS
-            ? clusterOverloaded
-                && sliceMicros >= MIN_SLICE_MICROS
-                && estimateDrainMicros(sliceMicros) > MAX_DRAIN_MICROS
-            : now - lastNormalLoadMicros
-                    > (now < recoveringUntilMicros ? LATE_MICROS : MAX_LAG_MICROS)
-                && now < laggingUntilMicros;
+        sliceMicros >= SLICE_MICROS
+            && now - lastNormalLoadMicros
+                > (now < recoveringUntilMicros ? LATE_MICROS : MAX_LAG_MICROS)
+            && now < laggingUntilMicros;
     if (totalAgeMicros > (double) MAX_LAG_MICROS * arrivedEventCount) {
       oldTrafficUntilMicros = now + BACKLOG_MICROS;
     }
@@ -163,11 +164,5 @@ final class SamplingPolicy {
 
   Frame.Sampling getFrame() {
     return frame;
-  }
-
-  /** Extrapolates from how much of the slice was stored in its first {@code sliceMicros}. */
-  private double estimateDrainMicros(long sliceMicros) {
-    double ageMicros = totalAgeMicros / Math.max(1, arrivedEventCount);
-    return ageMicros * sliceMicros / Math.max(1, sliceMicros - ageMicros);
   }
 }

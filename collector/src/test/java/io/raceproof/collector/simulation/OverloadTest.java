@@ -18,11 +18,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  * simulation.overloadSeedCount} adds seeds.
  */
 class OverloadTest {
-  /**
-   * Above this factor, storing the first second of a slice takes about as long as the window
-   * deadline.
-   */
-  private static final int MAX_COMPLETE_FACTOR = 6;
 
   enum Bottleneck {
     DISK,
@@ -76,12 +71,11 @@ class OverloadTest {
         .map(emitter -> emitter.session.getLedger())
         .anyMatch(ledger -> ledger.refused() > 0 || bottleneck == Bottleneck.CPU)
         .allMatch(ledger -> ledger.sampledOut() > 0);
-    if (factor <= MAX_COMPLETE_FACTOR) {
-      assertThat(cluster.history.candidates)
-          .filteredOn(candidate -> candidate.missingEvidence().isEmpty())
-          .map(candidate -> candidate.witness().startMicros() - startMicros)
-          .anyMatch(micros -> micros > 15 * SECOND);
-    }
+
+    assertThat(cluster.history.candidates)
+        .filteredOn(candidate -> candidate.missingEvidence().isEmpty())
+        .map(candidate -> candidate.witness().startMicros() - startMicros)
+        .anyMatch(micros -> micros > 15 * SECOND);
 
     cluster.queue.runFor(25 * SECOND);
     long recoveredMicros = cluster.queue.getNowMicros();
