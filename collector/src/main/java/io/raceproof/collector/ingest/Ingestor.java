@@ -97,7 +97,9 @@ public final class Ingestor {
     }
   }
 
-  /** Tells the emitters of the new map's collectors. */
+  /**
+   * Tells the emitters of the new map's collectors, and disconnects them if this one is ejected.
+   */
   public void startEpoch() {
     welcome =
         new Frame.Welcome(
@@ -106,6 +108,9 @@ public final class Ingestor {
                 .map(Member::dataAddress)
                 .toList());
     emitters.keySet().forEach(link -> link.sendFrame(welcome));
+    if (!peers.isSelfMember()) {
+      List.copyOf(emitters.keySet()).forEach(this::closeLink);
+    }
   }
 
   public void announceSampling() {

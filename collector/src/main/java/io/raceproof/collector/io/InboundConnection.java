@@ -119,7 +119,7 @@ final class InboundConnection extends FrameReader implements EmitterLink {
 
   private void acceptPeer(PeerHello hello) {
     checkToken("peer", options.dataPort().peerToken(), hello.token());
-    if (hello.receiverIncarnation() == options.member().incarnation()) {
+    if (options.member().matchesIncarnation(hello.receiverIncarnation())) {
       peer = hello.sender();
       maxBodyBytes = MAX_PEER_MESSAGE_BYTES;
     } else {

@@ -50,7 +50,7 @@ public final class SocketPeerNetwork implements PeerNetwork {
   private final CollectorOptions options;
   private final EventLoopScheduler scheduler;
   private final Worker resolver;
-  private final Map<Long, Link> links = new HashMap<>();
+  private final Map<Member, Link> links = new HashMap<>();
   private final ByteWriter head = new ByteWriter(1024);
 
   public SocketPeerNetwork(
@@ -62,13 +62,11 @@ public final class SocketPeerNetwork implements PeerNetwork {
 
   @Override
   public void sendMessage(Member receiver, PeerMessage message) {
-    links
-        .computeIfAbsent(receiver.incarnation(), unused -> openLink(receiver))
-        .sendMessage(message);
+    links.computeIfAbsent(receiver, this::openLink).sendMessage(message);
   }
 
   void recordContact(Member sender) {
-    Link link = links.get(sender.incarnation());
+    Link link = links.get(sender);
     if (link != null) {
       link.contacted = true;
     }
@@ -201,7 +199,7 @@ public final class SocketPeerNetwork implements PeerNetwork {
       if (!closed) {
         closed = true;
         LOGGER.debug("Closed the connection to {}", receiver.id(), cause);
-        scheduler.scheduleTask(RECONNECT_MICROS, () -> links.remove(receiver.incarnation()));
+        scheduler.scheduleTask(RECONNECT_MICROS, () -> links.remove(receiver));
       }
     }
 

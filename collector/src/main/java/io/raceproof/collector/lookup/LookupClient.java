@@ -21,8 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Asks every collector of one epoch for the events of some ids. A lookup fails if the epoch changes
- * or a collector does not answer. Confined to the collector's thread.
+ * Asks every collector of one epoch for the events of some ids. If one is slow to read, the other
+ * copies of its batches are used. A lookup fails if the epoch changes. Confined to the collector's
+ * thread.
  */
 public final class LookupClient {
   private static final long RETRY_MICROS = 2_000_000;
@@ -75,10 +76,13 @@ public final class LookupClient {
     if (lookup == null) {
       return;
     }
-    lookup.replies.put(sender.incarnation(), reply);
-    if (lookup.replies.size() == peers.getMap().collectors().size()) {
-      lookups.remove(reply.requestId());
-      finishLookup(lookup);
+    lookup.replies.merge(
+        sender.incarnation(), reply, (known, added) -> known.interim() ? added : known);
+    long interimCount =
+        lookup.replies.values().stream().filter(PeerMessage.LookupReply::interim).count();
+    // With several slow collectors, reading replicas would only add to a shared overload.
+    if (lookup.replies.size() == peers.getMap().collectors().size() && interimCount <= 1) {
+      finishLookup(lookup, interimCount > 0);
     }
   }
 
@@ -99,10 +103,14 @@ public final class LookupClient {
     }
   }
 
-  private void finishLookup(Lookup lookup) {
+  private void finishLookup(Lookup lookup, boolean interim) {
     Set<BatchId> unread = new LinkedHashSet<>();
     lookup.replies.values().forEach(reply -> unread.addAll(reply.unreadBatches()));
     lookup.replies.values().forEach(reply -> reply.readBatches().forEach(unread::remove));
+    if (interim && !unread.isEmpty() && lookup.request.includeReplicas()) {
+      return;
+    }
+    lookups.remove(lookup.request.requestId());
     if (!unread.isEmpty() && !lookup.request.includeReplicas()) {
       startRequest(
           new PeerMessage.LookupRequest(

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,8 @@ public final class LookupServer {
   private static final int MAX_MESSAGE_EVENT_COUNT = 16;
   private static final int MAX_REPLY_BYTES = 16 << 20;
   private static final int EVENT_OVERHEAD_BYTES = 1024;
+
+  private static final long INTERIM_REPLY_MICROS = 500_000;
 
   private record RequestId(long incarnation, long requestId) {}
 
@@ -82,6 +85,28 @@ public final class LookupServer {
       }
     }
     List<PatternUsage> usages = patternUsages.get();
+    if (searches.isEmpty()) {
+      List<BatchId> matchingIds =
+          Stream.concat(unread.stream(), entries.stream().map(LogEntry::getBatchId)).toList();
+      peers
+          .getClock()
+          .scheduleTask(
+              INTERIM_REPLY_MICROS,
+              () -> {
+                if (running.contains(id)) {
+                  peers.sendMessage(
+                      sender,
+                      new PeerMessage.LookupReply(
+                          request.epoch(),
+                          request.requestId(),
+                          true,
+                          List.of(),
+                          List.of(),
+                          matchingIds,
+                          usages));
+                }
+              });
+    }
     worker.submitTask(
         () -> readEvents(request, entries, searches, unread, usages),
         reply -> {
@@ -136,7 +161,7 @@ public final class LookupServer {
     }
     searches.forEach(search -> events.addAll(search.readMatches()));
     return new PeerMessage.LookupReply(
-        request.epoch(), request.requestId(), events, read, unread, usages);
+        request.epoch(), request.requestId(), false, events, read, unread, usages);
   }
 
   /**

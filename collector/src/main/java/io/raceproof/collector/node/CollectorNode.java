@@ -15,6 +15,7 @@ import io.raceproof.collector.peer.ClusterClock;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.PeerNetwork;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.peer.Probation;
 import io.raceproof.collector.peer.RelayRouter;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.replication.Replicator;
@@ -27,6 +28,7 @@ import io.raceproof.collector.window.EmitterOwner;
 import io.raceproof.collector.window.WindowCounter;
 import io.raceproof.collector.window.WindowMonitor;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.Member;
@@ -35,6 +37,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +54,7 @@ public final class CollectorNode {
   private final ClusterClock scheduler;
   private final RelayRouter router;
   private final Peers peers;
+  private final Probation probation;
   private final BatchLog log;
   private final Shuffler shuffler;
   private final Replicator replicator;
@@ -83,6 +87,7 @@ public final class CollectorNode {
 
     router = new RelayRouter(self, network, scheduler, this::dispatchMessage);
     peers = new Peers(self, router, scheduler);
+    probation = new Probation(peers);
     log = new BatchLog(platform, settings.maxLogBytes());
     shuffler = new Shuffler(platform, settings, log, peers);
     replicator = new Replicator(platform, settings, log, peers, shuffler);
@@ -98,7 +103,9 @@ public final class CollectorNode {
     shards = new ShardHost(peers, settings, lateAccesses, candidates::addWitness);
     lookupServer =
         new LookupServer(log, peers, platform.createWorker("lookup"), shards::listPatternUsages);
-    controller = new ControllerLink(platform, peers, owner, this::installMap, this::getStatus);
+    controller =
+        new ControllerLink(
+            platform, peers, owner, this::installMap, this::getStatus, this::getHealth);
     storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
     admission = new Admission(storage, peers, log, replicator, scheduler);
     ingestor = new Ingestor(peers, admission, storage, scheduler, controller::registerEmitter);
@@ -150,12 +157,24 @@ public final class CollectorNode {
   }
 
   private void dispatchMessage(Member sender, PeerMessage message) {
+    if (message instanceof PeerMessage.Progress progress) {
+      peers.getMonitor().recordProgress(sender, progress);
+    }
+
     if (message instanceof PeerMessage.CopyRequest request) {
       replicator.handleRequest(sender, request);
     } else if (message instanceof PeerMessage.CopyReply reply) {
       replicator.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.CopiesLost loss) {
       replicator.handleLoss(loss);
+    } else if (message instanceof PeerMessage.StandbyRequest) {
+      peers.sendMessage(sender, new PeerMessage.StandbyOffer());
+    } else if (message instanceof PeerMessage.StandbyOffer) {
+      replicator.addStandby(sender);
+    } else if (message instanceof PeerMessage.LoadProbe probe) {
+      probation.handleProbe(sender, probe);
+    } else if (message instanceof PeerMessage.LoadProbeReply reply) {
+      probation.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.MapUpdate update) {
       installMap(update.map());
     } else if (message instanceof PeerMessage.Fenced fenced) {
@@ -196,6 +215,7 @@ public final class CollectorNode {
     router.setMap(map);
     peers.setMap(map);
     formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
+    probation.startEpoch();
     owner.startEpoch();
     windows.startEpoch();
     shards.startEpoch();
@@ -208,6 +228,8 @@ public final class CollectorNode {
 
   private void runTick() {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
+    peers.getMonitor().judgePeers();
+    probation.sendProbes(log.getWrittenBytes());
     controller.sendHeartbeatIfDue();
     replicator.advanceCopies();
     if (!ready
@@ -218,6 +240,13 @@ public final class CollectorNode {
     shuffler.sendRounds();
     admission.updateLoad(shuffler.measureLagMicros());
     ingestor.announceSampling();
+    if (peers.isSelfMember()) {
+      advanceAnalysis();
+      broadcastProgress();
+    }
+  }
+
+  private void advanceAnalysis() {
     shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
     candidates.advanceWitnesses(peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
@@ -227,9 +256,6 @@ public final class CollectorNode {
             awaitedMicros - TimeUnit.MICROSECONDS.convert(settings.horizon()),
             windowCounter.getOldestOpenMicros()),
         awaitedMicros != Long.MAX_VALUE);
-    if (peers.isSelfMember()) {
-      broadcastProgress();
-    }
   }
 
   private void broadcastProgress() {
@@ -243,6 +269,7 @@ public final class CollectorNode {
                 peers.getMinimum(PeerMessage.Progress::sealedMicros), peers.getReplayedMicros()),
             // Only the controller can remember that a deleted batch was analyzed.
             Math.min(candidates.getEarliestPinnedMicros(), controller.getReportedMicros()));
+
     boolean repairing = replicator.isRepairing();
     PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
     for (Member member : peers.getMap().collectors()) {
@@ -256,6 +283,7 @@ public final class CollectorNode {
               neededMicros,
               log.getDeletedThroughMicros(),
               formerWatermark.getBoundMicros(),
+              peers.getMonitor().getEchoMicros(member),
               repairing,
               load,
               scheduler.createReading(member.incarnation())));
@@ -283,6 +311,13 @@ public final class CollectorNode {
     }
     boolean recovering = now - recoveryMicros < recoveredMicros;
     log.deleteBefore(recovering ? 0 : retainedMicros);
+  }
+
+  /** Without second copies, an ejection would make the peer's batches unavailable. */
+  private CollectorHealth getHealth() {
+    return new CollectorHealth(
+        settings.copyCount() > 1 ? peers.getMonitor().getSlowPeerDelayMillis() : Map.of(),
+        probation.getPassedMillis());
   }
 
   private CollectorStatus getStatus() {

@@ -6,6 +6,7 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.collector.window.EmitterOwner;
 import io.raceproof.collector.window.EmitterProber;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterRegistration;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ final class ControllerLink {
   private final EmitterOwner owner;
   private final Consumer<ClusterMap> onMap;
   private final Supplier<CollectorStatus> statuses;
+  private final Supplier<CollectorHealth> healthSource;
   private final Worker worker;
   private final EmitterProber prober;
   private final Map<Long, EmitterRegistration> registrations = new LinkedHashMap<>();
@@ -43,6 +46,7 @@ final class ControllerLink {
   private long rosterVersion = -1;
   private long nextHeartbeatMicros;
   private long nextStatusMicros;
+  private Set<Long> reportedSlowPeers = Set.of();
   private boolean sending;
   private boolean reachable = true;
 
@@ -51,12 +55,14 @@ final class ControllerLink {
       Peers peers,
       EmitterOwner owner,
       Consumer<ClusterMap> onMap,
-      Supplier<CollectorStatus> statuses) {
+      Supplier<CollectorStatus> statuses,
+      Supplier<CollectorHealth> healthSource) {
     this.platform = platform;
     this.peers = peers;
     this.owner = owner;
     this.onMap = onMap;
     this.statuses = statuses;
+    this.healthSource = healthSource;
     this.prober = new EmitterProber(platform.scheduler(), platform.probe());
     this.worker = platform.createWorker("heartbeat");
   }
@@ -77,11 +83,17 @@ final class ControllerLink {
   void sendHeartbeatIfDue() {
     long now = platform.scheduler().getMonotonicMicros();
     List<Retirement> retirements = new ArrayList<>(prober.listRetirements());
-    boolean urgent = reachable && !(registrations.isEmpty() && retirements.isEmpty());
+    CollectorHealth health = healthSource.get();
+    boolean urgent =
+        reachable
+            && !(reportedSlowPeers.containsAll(health.slowPeerDelayMillis().keySet())
+                && registrations.isEmpty()
+                && retirements.isEmpty());
     if (sending || (now < nextHeartbeatMicros && !urgent)) {
       return;
     }
     sending = true;
+    reportedSlowPeers = health.slowPeerDelayMillis().keySet();
     nextHeartbeatMicros = now + INTERVAL_MICROS;
     CollectorStatus status = null;
     if (now >= nextStatusMicros) {
@@ -104,6 +116,7 @@ final class ControllerLink {
             retirements,
             prober.listAnsweredTargets(),
             owner.getSeals().listNewPatterns(),
+            health,
             status);
     long sentMicros = platform.scheduler().getWallMicros();
     worker.submitTask(

@@ -35,7 +35,11 @@ public final class PeerCodec {
           PeerMessage.CoverageReply.class,
           PeerMessage.LookupRequest.class,
           PeerMessage.LookupReply.class,
-          PeerMessage.Relayed.class);
+          PeerMessage.Relayed.class,
+          PeerMessage.StandbyRequest.class,
+          PeerMessage.StandbyOffer.class,
+          PeerMessage.LoadProbe.class,
+          PeerMessage.LoadProbeReply.class);
 
   private PeerCodec() {}
 
@@ -61,6 +65,14 @@ public final class PeerCodec {
             writer.writeList(receipt.patternIds(), writer::writeLong);
           });
       rest = request.chunks();
+    } else if (message instanceof PeerMessage.LoadProbe probe) {
+      writer.writeLong(probe.sentMicros());
+      rest = probe.payload();
+    } else if (message instanceof PeerMessage.LoadProbeReply reply) {
+      writer.writeLong(reply.sentMicros());
+      writer.writeVarLong(reply.maxDelayMicros());
+      writer.writeVarLong(reply.writtenBytesPerTick());
+      rest = reply.payload();
     } else if (message instanceof PeerMessage.Relayed relayed) {
       writer.writeLong(relayed.sourceIncarnation());
       writer.writeLong(relayed.targetIncarnation());
@@ -107,6 +119,13 @@ public final class PeerCodec {
       return new PeerMessage.CopyRequest(
           reader.readVarLong(), reader.readLong(), reader.readBytes());
     }
+    if (type == PeerMessage.LoadProbe.class) {
+      return new PeerMessage.LoadProbe(reader.readLong(), reader.readBytes());
+    }
+    if (type == PeerMessage.LoadProbeReply.class) {
+      return new PeerMessage.LoadProbeReply(
+          reader.readLong(), reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+    }
     if (type == PeerMessage.ShuffleRequest.class) {
       long epoch = reader.readVarLong();
       long roundId = reader.readVarLong();
@@ -134,6 +153,7 @@ public final class PeerCodec {
     EventCodec codec = new EventCodec();
     writer.writeVarLong(reply.epoch());
     writer.writeVarLong(reply.requestId());
+    writer.writeBoolean(reply.interim());
     writer.writeList(reply.events(), event -> codec.writeNext(writer, writer, event));
     for (List<BatchId> ids : List.of(reply.readBatches(), reply.unreadBatches())) {
       writer.writeList(
@@ -159,6 +179,7 @@ public final class PeerCodec {
     return new PeerMessage.LookupReply(
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readList(() -> codec.readNext(reader, reader)),
         reader.readList(ids),
         reader.readList(ids),
@@ -179,6 +200,7 @@ public final class PeerCodec {
     writer.writeLong(progress.neededMicros());
     writer.writeLong(progress.deletedThroughMicros());
     writer.writeLong(progress.formerWatermarkMicros());
+    writer.writeLong(progress.echoMicros());
     writer.writeBoolean(progress.repairing());
     PeerMessage.Load load = progress.load();
     writer.writeVarLong(load.connectionCount());
@@ -196,6 +218,7 @@ public final class PeerCodec {
   private static PeerMessage.Progress readProgress(ByteReader reader) {
     return new PeerMessage.Progress(
         reader.readVarLong(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

@@ -33,6 +33,19 @@ public sealed interface PeerMessage {
       long sourceIncarnation, long targetIncarnation, boolean targetSilent, PeerMessage message)
       implements PeerMessage {}
 
+  /** Asks any process at a former member's address to store copies, because no member can. */
+  record StandbyRequest() implements PeerMessage {}
+
+  record StandbyOffer() implements PeerMessage {}
+
+  /** Test traffic of an ejected collector. {@code sentMicros} is on its monotonic clock. */
+  record LoadProbe(long sentMicros, Bytes payload) implements PeerMessage {}
+
+  /** Echoes a {@link LoadProbe}, with the round trip and the traffic that a member must sustain. */
+  record LoadProbeReply(
+      long sentMicros, long maxDelayMicros, long writtenBytesPerTick, Bytes payload)
+      implements PeerMessage {}
+
   /** Passes on a map, so that collectors converge on one epoch without the controller. */
   record MapUpdate(ClusterMap map) implements PeerMessage {}
 
@@ -59,6 +72,7 @@ public sealed interface PeerMessage {
    * @param neededMicros the earliest time that the sender's shards or candidates have not passed
    * @param deletedThroughMicros the receive time of the newest batch that the sender has deleted
    * @param formerWatermarkMicros an upper bound on all watermarks of earlier epochs
+   * @param echoMicros the newest {@link ClockReading#sentMicros} that came from the receiver
    * @param repairing whether the sender owns a batch that has lost its second copy
    */
   record Progress(
@@ -69,6 +83,7 @@ public sealed interface PeerMessage {
       long neededMicros,
       long deletedThroughMicros,
       long formerWatermarkMicros,
+      long echoMicros,
       boolean repairing,
       Load load,
       ClockReading clock)
@@ -113,11 +128,13 @@ public sealed interface PeerMessage {
   /**
    * The events that one collector found.
    *
+   * @param interim whether the sender is slow to read, and only names its matching batches
    * @param unreadBatches matching batches that are corrupt or past the lookup's limits
    */
   record LookupReply(
       long epoch,
       long requestId,
+      boolean interim,
       List<Event> events,
       List<BatchId> readBatches,
       List<BatchId> unreadBatches,

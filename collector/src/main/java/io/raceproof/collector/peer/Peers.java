@@ -27,6 +27,7 @@ public final class Peers {
   private final ClusterClock clock;
   private final Map<Long, Report> reports = new HashMap<>();
 
+  private final PeerMonitor monitor;
   private ClusterMap map = ClusterMap.EMPTY;
   private Set<Long> activeIncarnations = Set.of();
 
@@ -34,6 +35,7 @@ public final class Peers {
     this.self = self;
     this.network = network;
     this.clock = clock;
+    this.monitor = new PeerMonitor(clock);
   }
 
   public Member getSelf() {
@@ -46,6 +48,10 @@ public final class Peers {
 
   public ClusterClock getClock() {
     return clock;
+  }
+
+  public PeerMonitor getMonitor() {
+    return monitor;
   }
 
   public long getEpoch() {
@@ -61,6 +67,11 @@ public final class Peers {
             .map(Member::incarnation)
             .collect(Collectors.toSet());
     reports.clear();
+    monitor.setPeers(
+        map.collectors().stream()
+            .map(Member::incarnation)
+            .filter(incarnation -> isSelfMember() && incarnation != self.incarnation())
+            .collect(Collectors.toSet()));
   }
 
   public boolean isSelfMember() {
@@ -70,6 +81,10 @@ public final class Peers {
   /** Whether {@code incarnation} owns partitions, so that it is neither dead nor draining. */
   public boolean isActive(long incarnation) {
     return activeIncarnations.contains(incarnation);
+  }
+
+  public boolean isInOtherDomain(Member member) {
+    return !member.failureDomain().equals(self.failureDomain());
   }
 
   public boolean isSelfDraining() {

@@ -67,7 +67,8 @@ public final class RelayRouter implements PeerNetwork {
     }
 
     Link link = links.get(receiver.incarnation());
-    if (link != null && !isHealthy(link)) {
+    // Members accept relayed messages only from members.
+    if (link != null && !isHealthy(link) && map.findCollector(self.incarnation()).isPresent()) {
       Member relay = findRelay();
       if (relay != null) {
         network.sendMessage(

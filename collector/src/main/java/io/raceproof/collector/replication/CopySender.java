@@ -44,6 +44,7 @@ final class CopySender {
 
   private final Peers peers;
   private final Scheduler scheduler;
+  private final Standbys standbys;
   private final Map<Long, Copy> copies = new LinkedHashMap<>();
   private final Map<Long, Long> suspectedUntilMicros = new HashMap<>();
   private final Map<Long, Long> pendingBytesByPeer = new HashMap<>();
@@ -54,7 +55,8 @@ final class CopySender {
   private long rotation;
   private long nextCopyId;
 
-  CopySender(Peers peers, Scheduler scheduler) {
+  CopySender(Peers peers, Scheduler scheduler, Standbys standbys) {
+    this.standbys = standbys;
     this.peers = peers;
     this.scheduler = scheduler;
     this.rotation = peers.getSelf().incarnation();
@@ -110,19 +112,22 @@ final class CopySender {
                                     ? 0
                                     : 2 * localDelayMicros + getExtraTimeoutMicros(copy))
                             <= now
-                        || !peers.isActive(copy.peerIncarnation))
+                        || !(peers.isActive(copy.peerIncarnation)
+                            || standbys.isStandby(copy.peerIncarnation)))
             .toList();
     overdue.forEach(copy -> suspectedUntilMicros.put(copy.peerIncarnation, now + SUSPICION_MICROS));
     List<Member> eligible =
         peers.getMap().collectors().stream()
-            .filter(
-                member ->
-                    peers.isActive(member.incarnation())
-                        && !member.failureDomain().equals(peers.getSelf().failureDomain()))
+            .filter(member -> peers.isActive(member.incarnation()) && peers.isInOtherDomain(member))
             .toList();
+    List<Member> responsive =
+        eligible.stream().noneMatch(peers::isResponsive) && !standbys.listStandbys().isEmpty()
+            ? standbys.listStandbys()
+            : preferMembers(eligible, peers::isResponsive);
     candidates =
         preferMembers(
-            preferMembers(eligible, peers::isResponsive),
+            preferMembers(
+                responsive, member -> !peers.getMonitor().isLagging(member.incarnation())),
             member -> !suspectedUntilMicros.containsKey(member.incarnation()));
     long minDelayMicros = candidates.stream().mapToLong(peers::getWriteDelayMicros).min().orElse(0);
     List<Member> choices =
@@ -164,7 +169,9 @@ final class CopySender {
    * progress.
    */
   private long getExtraTimeoutMicros(Copy copy) {
-    return overloaded || progressingUntilMicros.containsKey(copy.peerIncarnation)
+    return overloaded
+            || (progressingUntilMicros.containsKey(copy.peerIncarnation)
+                && !peers.getMonitor().isLagging(copy.peerIncarnation))
         ? OVERLOAD_TIMEOUT_MICROS
         : 0;
   }

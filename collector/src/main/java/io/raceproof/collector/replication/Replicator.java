@@ -51,6 +51,8 @@ public final class Replicator {
   private final Scheduler scheduler;
   private final Worker reader;
   private final CopySender sender;
+  private final Standbys standbys;
+
   private final Deque<LogEntry> repairQueue = new ArrayDeque<>();
   private final Set<LogEntry> unrepaired = new HashSet<>();
   private final Map<Member, List<Long>> storedCopyIds = new LinkedHashMap<>();
@@ -66,7 +68,8 @@ public final class Replicator {
     this.settings = settings;
     this.scheduler = platform.scheduler();
     this.reader = platform.createWorker("repair");
-    this.sender = new CopySender(peers, scheduler);
+    this.standbys = new Standbys(peers);
+    this.sender = new CopySender(peers, scheduler, standbys);
   }
 
   /** Stores an emitter's batch. Runs {@code onDurable} once every configured copy is fsynced. */
@@ -168,6 +171,10 @@ public final class Replicator {
 
   /** Resends overdue copies and continues the repair. */
   public void advanceCopies() {
+    if (settings.copyCount() > 1 && standbys.refreshStandbys()) {
+      log.listEntries(this::hasLostPartner).forEach(this::takeOverBatch);
+    }
+
     peers.getMap().collectors().stream()
         .filter(peers::isResponsive)
         .map(Member::incarnation)
@@ -215,6 +222,10 @@ public final class Replicator {
     return settings.copyCount() == 1 || sender.hasTarget();
   }
 
+  public void addStandby(Member member) {
+    standbys.addStandby(member);
+  }
+
   public boolean isRepairing() {
     return !unrepaired.isEmpty();
   }
@@ -251,7 +262,8 @@ public final class Replicator {
 
   private boolean hasLostPartner(LogEntry entry) {
     return entry.getPartnerIncarnation() != LogEntry.NO_PARTNER
-        && !peers.isActive(entry.getPartnerIncarnation());
+        && !peers.isActive(entry.getPartnerIncarnation())
+        && !(entry.isOwned() && standbys.isStandby(entry.getPartnerIncarnation()));
   }
 
   private void assignPartner(LogEntry entry, long incarnation) {

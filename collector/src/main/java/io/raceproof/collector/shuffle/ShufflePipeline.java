@@ -36,6 +36,7 @@ final class ShufflePipeline {
   private static final long MAX_ROUND_BYTES = 2 << 20;
 
   private static final long RESEND_MICROS = 1_000_000;
+  private static final long MAX_EJECTION_WAIT_MICROS = 5_000_000;
 
   /**
    * A round in flight.
@@ -63,6 +64,7 @@ final class ShufflePipeline {
 
   private long pendingEventCount;
   private long recoveredMicros;
+  private long noOutlierMicros;
   private boolean backlogged;
 
   private int maxRoundCount = MAX_ROUND_COUNT;
@@ -140,11 +142,16 @@ final class ShufflePipeline {
   }
 
   /**
-   * Returns how long the oldest batch has waited, not counting replays and silent peers, which
-   * refusing batches would not shorten. Call it at every tick.
+   * Returns how long the oldest batch has waited, not counting replays, silent peers and outliers
+   * that are about to be ejected, which refusing batches would not shorten. Call it at every tick.
    */
   long measureLagMicros() {
     long now = scheduler.getMonotonicMicros();
+    if (peers.getMonitor().getSlowPeerDelayMillis().isEmpty()) {
+      noOutlierMicros = now;
+    } else if (now - noOutlierMicros < MAX_EJECTION_WAIT_MICROS) {
+      recoveredMicros = now;
+    }
     if (streamOldestItems().anyMatch(item -> item.replayed)
         || !peers.getMap().collectors().stream().allMatch(peers::isResponsive)) {
       recoveredMicros = now;

@@ -19,6 +19,7 @@ public final class WindowMonitor {
   private final Peers peers;
   private final Map<Long, PeerMessage.CoverageReply> replies = new HashMap<>();
   private int idleTickCount;
+  private int frequentTickCount;
 
   public WindowMonitor(Peers peers) {
     this.peers = peers;
@@ -26,6 +27,8 @@ public final class WindowMonitor {
 
   public void startEpoch() {
     replies.clear();
+    // The first replies may precede the receipts, so poll often for a while.
+    frequentTickCount = 2 * IDLE_POLL_TICKS;
   }
 
   /**
@@ -33,7 +36,9 @@ public final class WindowMonitor {
    * it at every tick; it polls more often while a witness is {@code waiting}.
    */
   public void pollCoverageIfDue(long fromMicros, boolean waiting) {
-    if (++idleTickCount < (waiting ? WAITING_POLL_TICKS : IDLE_POLL_TICKS)) {
+    frequentTickCount = Math.max(0, frequentTickCount - 1);
+    if (++idleTickCount
+        < (waiting || frequentTickCount > 0 ? WAITING_POLL_TICKS : IDLE_POLL_TICKS)) {
       return;
     }
     idleTickCount = 0;

@@ -44,6 +44,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   CollectorNode node;
   long diskDelayMicros;
   long replayDelayMicros;
+  long lookupDelayMicros;
   boolean losesOfferReplies;
 
   /** The rate at which the thread processes batches. */
@@ -78,7 +79,8 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                     : process.createWorker(
                         () ->
                             cluster.network.drawDelayMicros()
-                                + (name.equals("replay") ? replayDelayMicros : 0),
+                                + (name.equals("replay") ? replayDelayMicros : 0)
+                                + (name.equals("lookup") ? lookupDelayMicros : 0),
                         () -> 0),
             getDisk(),
             new SimulatedProbe(cluster, host, process),
@@ -174,8 +176,9 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
     cluster.network.sendMessage(
         host,
         target.host,
+        () -> encodeMessage(message).length(),
         () -> {
-          if (target.member.incarnation() == receiver.incarnation()) {
+          if (target.member.matchesIncarnation(receiver.incarnation())) {
             target.process.runTask(() -> target.receiveMessage(sender, delivered));
           }
         });
@@ -201,10 +204,14 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
     if (cluster.queue.random.nextInt(CODEC_SAMPLING_PERIOD) != 0) {
       return message;
     }
+    assertThat(PeerCodec.readMessage(new ByteReader(encodeMessage(message)))).isEqualTo(message);
+    return message;
+  }
+
+  private static Bytes encodeMessage(PeerMessage message) {
     ByteWriter writer = new ByteWriter(256);
     Bytes rest = PeerCodec.writeMessage(writer, message);
     writer.writeRaw(rest.unwrap(), 0, rest.length());
-    assertThat(PeerCodec.readMessage(new ByteReader(writer.toBytes()))).isEqualTo(message);
-    return message;
+    return writer.toBytes();
   }
 }

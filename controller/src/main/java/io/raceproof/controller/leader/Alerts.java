@@ -11,41 +11,17 @@ import java.util.List;
 /** Names the conditions that distinguish "no races" from "not watching". */
 final class Alerts {
 
-  private static final long MAX_LAG_MILLIS = 5000;
   private static final long MAX_QUEUE_DELAY_SECONDS = 240;
 
   private Alerts() {}
 
   static List<String> listAlerts(
-      Instant now, List<NodeStatus> nodes, List<EmitterStatus> emitters, ReplayQueueStatus queue) {
-    List<String> alerts = new ArrayList<>();
-    for (NodeStatus node : nodes) {
-      if (node.state() == NodeStatus.State.DOWN) {
-        alerts.add("Node " + node.id() + " is down.");
-      }
-      if (node.ingestion() != null && node.ingestion().sampling()) {
-        alerts.add("Collector " + node.id() + " is overloaded, and emitters are sampling.");
-      }
-      if (node.ingestion() != null && !node.ingestion().refusalReason().isEmpty()) {
-        alerts.add(
-            "Collector "
-                + node.id()
-                + " is refusing batches: "
-                + node.ingestion().refusalReason()
-                + ".");
-      }
-      if (node.ingestion() != null && node.ingestion().lagMillis() > MAX_LAG_MILLIS) {
-        alerts.add(
-            "Analysis on %s is %d s behind, so the event counts are not current."
-                .formatted(node.id(), node.ingestion().lagMillis() / 1000));
-      }
-      if ("none".equals(node.isolation())) {
-        alerts.add(
-            "Node "
-                + node.id()
-                + " has no kernel isolation for replays; run `raceproof doctor` there.");
-      }
-    }
+      Instant now,
+      List<NodeStatus> nodes,
+      List<EmitterStatus> emitters,
+      ReplayQueueStatus queue,
+      List<String> failingFindingIds) {
+    List<String> alerts = new ArrayList<>(NodeAlerts.listAlerts(nodes));
     if (emitters.stream().noneMatch(emitter -> emitter.state() == EmitterStatus.State.LIVE)) {
       alerts.add("No emitter is sending events, so nothing is being watched.");
     }
@@ -55,8 +31,11 @@ final class Alerts {
                 emitters, nodes, now.minus(StatusService.SILENCE_THRESHOLD))));
     if (queue.slots() == 0) {
       alerts.add("No sandbox worker is up, so no candidate can be proven.");
-    }
-    if (queue.oldestWaitingSeconds() > MAX_QUEUE_DELAY_SECONDS) {
+    } else if (!failingFindingIds.isEmpty()) {
+      alerts.add(
+          "The replays of %s keep ending without a verdict and are retried with backoff; see the sandbox workers' logs."
+              .formatted(String.join(", ", failingFindingIds)));
+    } else if (queue.oldestWaitingSeconds() > MAX_QUEUE_DELAY_SECONDS) {
       alerts.add(
           "The oldest candidate has waited "
               + queue.oldestWaitingSeconds()

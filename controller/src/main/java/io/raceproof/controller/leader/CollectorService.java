@@ -17,9 +17,13 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns collectors' heartbeats, and their absence, into partition maps and roster changes. */
 final class CollectorService implements CollectorRegistry {
@@ -33,7 +37,11 @@ final class CollectorService implements CollectorRegistry {
   private static final Duration MAX_HEARTBEAT_TIMEOUT = Collections.max(HEARTBEAT_TIMEOUTS);
   private static final Duration MAX_MAINTENANCE_GAP = Duration.ofMillis(1500);
 
+  private static final Logger LOG = LoggerFactory.getLogger(CollectorService.class);
+
   private final StateAccess access;
+  private final EjectionPolicy ejections = new EjectionPolicy();
+  private final Semaphore ejectionPermit = new Semaphore(1);
   private final CoverageTracker coverage;
   private final Map<Long, Instant> heartbeatTimes = new ConcurrentHashMap<>();
   private Instant lastExpiryCheckAt;
@@ -48,10 +56,11 @@ final class CollectorService implements CollectorRegistry {
   public HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat) throws IOException {
     Member member = heartbeat.member();
     heartbeatTimes.put(member.incarnation(), access.getTime());
-    ClusterMap map = access.callLocked(state -> state.getMembership().getMap());
-    if (map.findCollector(member.incarnation()).isEmpty() || heartbeat.mapEpoch() > map.epoch()) {
-      access.commitCommand(
-          new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
+    admitCollector(heartbeat);
+    if (!heartbeat.health().slowPeerDelayMillis().isEmpty()) {
+      access.runLocked(
+          state -> ejections.recordHealth(member, heartbeat.health(), access.getTime()));
+      ejectOutlier();
     }
     var update =
         new StateCommand.UpdateRoster(
@@ -72,6 +81,78 @@ final class CollectorService implements CollectorRegistry {
           }
           return createReply(state, heartbeat);
         });
+  }
+
+  /** The caller holds the state's lock while it uses the result. */
+  EjectionPolicy getEjections() {
+    return ejections;
+  }
+
+  private void admitCollector(CollectorHeartbeat heartbeat) throws IOException {
+    Member member = heartbeat.member();
+    Optional<String> reason =
+        access.callLocked(state -> findAdmissionReason(state.getMembership(), heartbeat));
+    if (reason.isPresent()) {
+      access.commitCommand(
+          new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
+      access.runLocked(state -> ejections.markAdmitted(member));
+      LOG.info("Added collector {}: {}", member.id(), reason.get());
+    }
+  }
+
+  private Optional<String> findAdmissionReason(
+      Membership membership, CollectorHeartbeat heartbeat) {
+    Member member = heartbeat.member();
+    if (heartbeat.mapEpoch() > membership.getMap().epoch()) {
+      return Optional.of("it knows the later map epoch " + heartbeat.mapEpoch());
+    }
+    if (membership.getMap().findCollector(member.incarnation()).isPresent()) {
+      return Optional.empty();
+    }
+    if (heartbeat.mapEpoch() == 0) {
+      return Optional.of("its process has started");
+    }
+    if (!EjectionPolicy.isDispensable(membership, member)) {
+      return Optional.of("the other collectors do not span two failure domains");
+    }
+    Duration probation = EjectionPolicy.getProbation(membership, member, access.getTime());
+    if (heartbeat.health().probationMillis() >= probation.toMillis()) {
+      return Optional.of("it has passed the load test for " + probation.toSeconds() + " s");
+    }
+    ejections.markEjected(member, access.getTime());
+    return Optional.empty();
+  }
+
+  /** Heartbeats that arrive meanwhile do not wait, because collectors pass the new map on. */
+  private void ejectOutlier() throws IOException {
+    if (!ejectionPermit.tryAcquire()) {
+      return;
+    }
+    try {
+      Instant now = access.getTime();
+      EjectionPolicy.Outlier outlier =
+          access
+              .callLocked(
+                  state ->
+                      ejections
+                          .findOutlier(state.getMembership().getMap(), now)
+                          .filter(
+                              found ->
+                                  ejections.canEject(state.getMembership(), found.member(), now)))
+              .orElse(null);
+      if (outlier != null) {
+        access.commitCommand(
+            new StateCommand.ExpireCollectors(Set.of(outlier.member().incarnation())));
+        access.runLocked(state -> ejections.markEjected(outlier.member(), now));
+        LOG.warn(
+            "Ejected collector {}: {} peers measured round trips of up to {} ms, far above their others",
+            outlier.member().id(),
+            outlier.reporterCount(),
+            outlier.maxDelayMillis());
+      }
+    } finally {
+      ejectionPermit.release();
+    }
   }
 
   private static HeartbeatReply createReply(ControllerState state, CollectorHeartbeat heartbeat) {
@@ -116,6 +197,14 @@ final class CollectorService implements CollectorRegistry {
         access.callLocked(state -> selectExpired(state.getMembership(), collectors, now));
     if (!expired.isEmpty()) {
       access.commitCommand(new StateCommand.ExpireCollectors(expired));
+      for (Member member : collectors) {
+        if (expired.contains(member.incarnation())) {
+          LOG.warn(
+              "Removed collector {}: no heartbeat since {}",
+              member.id(),
+              heartbeatTimes.get(member.incarnation()));
+        }
+      }
     }
   }
 

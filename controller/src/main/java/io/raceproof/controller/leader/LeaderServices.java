@@ -50,7 +50,13 @@ public final class LeaderServices {
         new StatusService(
             access,
             new StatusService.Sources(
-                consensus.getNodeId(), nodes, coverage, admission, leases, findings));
+                consensus.getNodeId(),
+                nodes,
+                collectors.getEjections(),
+                coverage,
+                admission,
+                leases,
+                findings));
     services =
         List.of(
             nodes,

@@ -13,9 +13,12 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tracks which nodes are up and what their sandboxes offer. */
 final class NodeService implements NodeRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETENTION = Duration.ofDays(1);
 
@@ -62,6 +65,8 @@ final class NodeService implements NodeRegistry {
           "node " + nodeId + " has no collector role, so it can be stopped without draining");
     }
     access.commitCommand(new StateCommand.SetDraining(nodeId, draining));
+    LOG.info(
+        "{} collector {}: an operator requested it", draining ? "Draining" : "Undraining", nodeId);
   }
 
   @Override
@@ -69,8 +74,13 @@ final class NodeService implements NodeRegistry {
     if (findLiveReport(nodeId).isPresent()) {
       throw new IllegalArgumentException("node " + nodeId + " is running; stop it first");
     }
+    commitRemoval(nodeId, "an operator requested it");
+  }
+
+  private void commitRemoval(String nodeId, String reason) throws IOException {
     access.commitCommand(new StateCommand.RemoveNode(nodeId));
     reports.remove(nodeId);
+    LOG.info("Removed node {}: {}", nodeId, reason);
   }
 
   Optional<NodeReport> findLiveReport(String nodeId) {
@@ -102,7 +112,7 @@ final class NodeService implements NodeRegistry {
           && lastSeenAt
               .plus(member.roles().contains(Role.COLLECTOR) ? RETENTION : WORKER_RETENTION)
               .isBefore(access.getTime())) {
-        removeNode(member.id());
+        commitRemoval(member.id(), "no report since " + lastSeenAt);
       }
     }
   }

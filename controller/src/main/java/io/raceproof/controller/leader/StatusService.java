@@ -44,6 +44,7 @@ final class StatusService implements StatusSource {
   record Sources(
       String leaderId,
       NodeService nodes,
+      EjectionPolicy ejections,
       CoverageTracker coverage,
       AdmissionService admission,
       LeaseService leases,
@@ -95,7 +96,12 @@ final class StatusService implements StatusSource {
               findingCounts,
               hotKeys,
               listUnwatched(state),
-              Alerts.listAlerts(access.getTime(), nodes, emitters, queue));
+              Alerts.listAlerts(
+                  access.getTime(),
+                  nodes,
+                  emitters,
+                  queue,
+                  sources.leases().listFailingFindingIds(state)));
         });
   }
 
@@ -144,6 +150,14 @@ final class StatusService implements StatusSource {
     NodeStatus.State nodeState = NodeStatus.State.UP;
     if (report.isEmpty()) {
       nodeState = NodeStatus.State.DOWN;
+    } else if (sources.ejections().isEjected(member)) {
+      nodeState = NodeStatus.State.EJECTED;
+    } else if (sources
+        .ejections()
+        .findOutlier(state.getMembership().getMap(), access.getTime())
+        .filter(outlier -> outlier.member().equals(member))
+        .isPresent()) {
+      nodeState = NodeStatus.State.SLOW;
     } else if (state.getMembership().isDraining(member.id())) {
       nodeState =
           collector.filter(CollectorStatus::drained).isPresent()

@@ -105,6 +105,7 @@ public final class RaftNode implements Consensus, Closeable {
     }
     if (!changed.equals(current)) {
       replica.setVoters(changed);
+      LOG.info("Changed the voters from {} to {}: an operator requested it", current, changed);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.CollectorStatus;
@@ -72,7 +73,15 @@ class MembershipTest {
           .getService(CollectorRegistry.class)
           .sendHeartbeat(
               new CollectorHeartbeat(
-                  SECOND, 2, 0, List.of(), List.of(), List.of(), List.of(), null));
+                  SECOND,
+                  2,
+                  0,
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  CollectorHealth.NORMAL,
+                  null));
     }
   }
 
@@ -128,7 +137,8 @@ class MembershipTest {
   @Test
   void epochPassesAnyThatACollectorHasSeen() throws IOException {
     var heartbeat =
-        new CollectorHeartbeat(FIRST, 40, 0, List.of(), List.of(), List.of(), List.of(), null);
+        new CollectorHeartbeat(
+            FIRST, 40, 0, List.of(), List.of(), List.of(), List.of(), CollectorHealth.NORMAL, null);
 
     assertThat(
             leader
@@ -230,7 +240,15 @@ class MembershipTest {
         .getService(CollectorRegistry.class)
         .sendHeartbeat(
             new CollectorHeartbeat(
-                member, 0, -1, List.of(), List.of(), List.of(), List.of(), status))
+                member,
+                0,
+                -1,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                CollectorHealth.NORMAL,
+                status))
         .assignment();
   }
 
@@ -245,7 +263,15 @@ class MembershipTest {
         .getService(CollectorRegistry.class)
         .sendHeartbeat(
             new CollectorHeartbeat(
-                FIRST, 0, -1, List.of(registration), List.of(), List.of(), List.of(), null));
+                FIRST,
+                0,
+                -1,
+                List.of(registration),
+                List.of(),
+                List.of(),
+                List.of(),
+                CollectorHealth.NORMAL,
+                null));
   }
 
   private EmitterProgress createProgress(long emitterId, long sequence, long acknowledged) {

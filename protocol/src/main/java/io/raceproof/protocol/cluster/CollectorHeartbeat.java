@@ -22,8 +22,10 @@ public record CollectorHeartbeat(
     List<Retirement> retirements,
     List<ProbeTarget> answeredTargets,
     List<ServicePatterns> servicePatterns,
+    CollectorHealth health,
     @Nullable CollectorStatus status) {
   public CollectorHeartbeat {
+    health = Objects.requireNonNullElse(health, CollectorHealth.NORMAL);
     answeredTargets = Objects.requireNonNullElse(answeredTargets, List.of());
   }
 }

@@ -36,7 +36,10 @@ public record CollectorStatus(
       long storedBytes,
       long writtenBytes,
       boolean sampling,
-      String refusalReason) {}
+      String refusalReason) {
+    public static final String OVERLOAD_REASON =
+        "batches arrive faster than they are stored and analyzed";
+  }
 
   /**
    * Counts of windows: seconds of the partitions that the collector owns.

@@ -15,4 +15,15 @@ public record Member(
     Set<Role> roles,
     String failureDomain,
     String apiUrl,
-    String dataAddress) {}
+    String dataAddress) {
+  /** As a receiver's incarnation, matches whichever process listens on its address. */
+  public static final long ANY_INCARNATION = 0;
+
+  public Member withAnyIncarnation() {
+    return new Member(id, ANY_INCARNATION, roles, failureDomain, apiUrl, dataAddress);
+  }
+
+  public boolean matchesIncarnation(long receiverIncarnation) {
+    return receiverIncarnation == incarnation || receiverIncarnation == ANY_INCARNATION;
+  }
+}

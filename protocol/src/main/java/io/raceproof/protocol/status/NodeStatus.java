@@ -22,9 +22,15 @@ public record NodeStatus(
     int partitionCount,
     @Nullable String isolation,
     CollectorStatus.@Nullable Ingestion ingestion) {
-  /** A {@code DRAINED} collector can be stopped without losing a copy of any batch. */
+  /**
+   * A {@code DRAINED} collector can be stopped without losing a copy of any batch. An {@code
+   * EJECTED} one is outside the map until it passes a load test. A {@code SLOW} one is an outlier
+   * that the others cannot replace.
+   */
   public enum State {
     UP,
+    SLOW,
+    EJECTED,
     DRAINING,
     DRAINED,
     DOWN

@@ -1,0 +1,81 @@
+package io.raceproof.collector.peer;
+
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.codec.Bytes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tests an ejected collector: it exchanges as many bytes with the members as one of them stores,
+ * and passes while their round trips are well below an outlier's. Confined to the collector's
+ * thread.
+ */
+public final class Probation {
+  private static final int MAX_PROBE_BYTES = 4 << 20;
+  private static final int RATE_SMOOTHING_TICKS = 20;
+
+  private final Peers peers;
+  private final Map<Long, PeerMessage.LoadProbeReply> replies = new HashMap<>();
+  private long lastWrittenBytes;
+  private long writtenBytesPerTick;
+  private long lastFailureMicros;
+  private long passedMicros;
+
+  public Probation(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** Call it at every tick, with the total that the log has written. */
+  public void sendProbes(long writtenBytes) {
+    writtenBytesPerTick +=
+        (writtenBytes - lastWrittenBytes - writtenBytesPerTick) / RATE_SMOOTHING_TICKS;
+    lastWrittenBytes = writtenBytes;
+    long now = peers.getClock().getMonotonicMicros();
+    List<Member> members = peers.isSelfMember() ? List.of() : peers.getMap().collectors();
+    int overdueCount = 0;
+    for (Member member : members) {
+      PeerMessage.LoadProbeReply reply = replies.get(member.incarnation());
+      long byteCount = 0;
+      if (reply == null || now - reply.sentMicros() > reply.maxDelayMicros()) {
+        overdueCount++;
+      } else {
+        byteCount = Math.min(MAX_PROBE_BYTES, reply.writtenBytesPerTick() / members.size());
+      }
+      peers.sendMessage(
+          member, new PeerMessage.LoadProbe(now, Bytes.wrap(new byte[(int) byteCount])));
+    }
+    // A few members or links may be slow themselves.
+    if (members.isEmpty() || overdueCount > (members.size() + 5) / 8) {
+      lastFailureMicros = now;
+    }
+    passedMicros = now - lastFailureMicros;
+  }
+
+  public void handleProbe(Member sender, PeerMessage.LoadProbe probe) {
+    peers.sendMessage(
+        sender,
+        new PeerMessage.LoadProbeReply(
+            probe.sentMicros(),
+            peers.getMonitor().getThresholdMicros() / 2,
+            writtenBytesPerTick,
+            probe.payload()));
+  }
+
+  public void handleReply(Member sender, PeerMessage.LoadProbeReply reply) {
+    replies.merge(
+        sender.incarnation(),
+        reply,
+        (known, added) -> added.sentMicros() > known.sentMicros() ? added : known);
+  }
+
+  public void startEpoch() {
+    replies.keySet().removeIf(incarnation -> peers.isSelfMember() || !peers.isActive(incarnation));
+  }
+
+  /** Returns the time since the test last failed, or 0 for a member. */
+  public long getPassedMillis() {
+    return TimeUnit.MICROSECONDS.toMillis(passedMicros);
+  }
+}
