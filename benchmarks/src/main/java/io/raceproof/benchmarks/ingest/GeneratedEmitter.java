@@ -34,8 +34,11 @@ final class GeneratedEmitter {
   private static final int MAX_IN_FLIGHT_COUNT = 5;
   private static final long RETRY_MILLIS = 500;
 
-  /** Detects a server that was lost without a reset. Overload alone should not reach it. */
-  private static final int REPLY_TIMEOUT_MILLIS = 5000;
+  /** A real emitter's timeouts: the longer one applies after a recent refusal. */
+  private static final int REPLY_TIMEOUT_MILLIS = 2000;
+
+  private static final int OVERLOAD_TIMEOUT_MILLIS = 6000;
+  private static final long OVERLOAD_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final LoadRun run;
   private final EventLoop loop;
@@ -47,6 +50,8 @@ final class GeneratedEmitter {
   private @Nullable Channel channel;
   private int failureCount;
   private long waitingSinceNanos;
+  private long overloadedUntilNanos = System.nanoTime();
+  private boolean acknowledged;
 
   /** Shrinks on a refusal and grows on an acknowledgement, as a real emitter's window does. */
   private int windowSize = MAX_IN_FLIGHT_COUNT;
@@ -121,7 +126,9 @@ final class GeneratedEmitter {
     if (channel == null || inFlight.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
     } else if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitingSinceNanos)
-        > REPLY_TIMEOUT_MILLIS) {
+        > (run.target.mustStoreEveryBatch() && System.nanoTime() - overloadedUntilNanos >= 0
+            ? REPLY_TIMEOUT_MILLIS
+            : OVERLOAD_TIMEOUT_MILLIS)) {
       channel.close();
     }
   }
@@ -132,8 +139,9 @@ final class GeneratedEmitter {
     unsent.addAll(inFlight);
     inFlight.clear();
     if (!loop.isShuttingDown()) {
-      loop.schedule(this::openConnection, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::openConnection, acknowledged ? 0 : RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
+    acknowledged = false;
   }
 
   private void sendBatches() {
@@ -177,6 +185,7 @@ final class GeneratedEmitter {
       }
       if (reply.kind() == BatchTarget.Reply.Kind.REFUSED) {
         windowSize = 1;
+        overloadedUntilNanos = System.nanoTime() + OVERLOAD_HOLD_NANOS;
         run.refusedBatchCount.increment();
         unsent.add(reply.sequence());
         // After the last batch, no other event would trigger the resend.
@@ -186,6 +195,7 @@ final class GeneratedEmitter {
         }
         return;
       }
+      acknowledged = true;
       windowSize = Math.min(MAX_IN_FLIGHT_COUNT, windowSize + 1);
       acknowledgedEventCount += cycle.getEventCount(reply.sequence());
       run.acknowledgedEventCount.add(cycle.getEventCount(reply.sequence()));
