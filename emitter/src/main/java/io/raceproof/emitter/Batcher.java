@@ -20,11 +20,14 @@ final class Batcher {
   private static final int MIN_BACKLOG_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
+  private static final long STALL_MICROS = 15_000_000;
+
   private final BatchWriter writer = new BatchWriter();
   private final long emitterId;
   private final EventBuffer buffer;
   private final Outbox outbox;
   private @Nullable Seal previousSeal;
+  private long previousCreatedMicros;
   private long nextSequence;
   private long batchedEventCount;
   private long sampledOutEventCount;
@@ -108,6 +111,12 @@ final class Batcher {
 
   private void encodeEvents(long emitterStartMicros, boolean includesHeld) {
     Seal previous = getPreviousSeal(emitterStartMicros);
+    if (previousSeal != null
+        && writer.getEventCount() == 0
+        && buffer.getClock().readMicros() - previousCreatedMicros > STALL_MICROS) {
+      // Retention may have deleted the batch from before the stall. This one shows when that ended.
+      addBatch(previous, List.of(), previousCreatedMicros);
+    }
     Consumer<Event> encoder =
         event -> {
           if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
@@ -131,6 +140,11 @@ final class Batcher {
         droppedEventCount += gap.eventCount();
       }
     }
+    addBatch(seal, gaps, buffer.getClock().readMicros());
+  }
+
+  private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) {
+    previousCreatedMicros = buffer.getClock().readMicros();
     long precedingEventCount = batchedEventCount;
     batchedEventCount += writer.getEventCount();
     BatchHeader header =
@@ -138,7 +152,7 @@ final class Batcher {
             new BatchId(emitterId, nextSequence++),
             writer.getEventCount(),
             precedingEventCount,
-            buffer.getClock().readMicros(),
+            createdMicros,
             seal,
             gaps,
             getLedger(),
