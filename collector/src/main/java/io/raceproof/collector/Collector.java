@@ -1,5 +1,6 @@
 package io.raceproof.collector;
 
+import io.raceproof.collector.example.ExampleService;
 import io.raceproof.collector.io.DataServer;
 import io.raceproof.collector.io.EventLoopScheduler;
 import io.raceproof.collector.io.FileDisk;
@@ -12,7 +13,6 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
-import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.OperationQuery;
@@ -37,7 +37,7 @@ public final class Collector implements OperationSource, Closeable {
 
   private volatile @Nullable LookupClient lookups;
 
-  private volatile @Nullable ExampleSource examples;
+  private volatile @Nullable ExampleService examples;
   private volatile BooleanSupplier readiness = () -> false;
 
   private Collector(FileDisk disk) {
@@ -72,7 +72,7 @@ public final class Collector implements OperationSource, Closeable {
     }
   }
 
-  public ExampleSource getExamples() {
+  public ExampleService getExamples() {
     return Objects.requireNonNull(examples);
   }
 

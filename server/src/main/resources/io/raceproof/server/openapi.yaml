@@ -25,7 +25,7 @@ paths:
           headers:
             X-Total-Count: {description: Matches before offset and limit, schema: {type: integer}}
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Finding"}}}}
-        default: &error {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/findings/{id}:
     parameters: &id [{name: id, in: path, required: true, schema: {type: string}}]
     get:
@@ -34,13 +34,13 @@ paths:
         - {name: format, in: query, schema: {enum: [json, text, markdown, html], default: json}}
       responses:
         "200":
-          description: The report. The JSON form adds proof, usual_fix and rerun_command to the finding
+          description: The report. The JSON form adds variants, proof, usual_fix and rerun_command to the finding
           content:
             application/json: {schema: {$ref: "#/components/schemas/Finding"}}
             text/plain: {}
             text/markdown: {}
             text/html: {}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Delete a finding with its recorded traces and proofs
       responses:
@@ -52,14 +52,19 @@ paths:
       summary: Download the bundle that `raceproof replay` reruns
       responses:
         "200": {description: The bundle, content: {application/octet-stream: {}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/findings/{id}/retry:
+    parameters: *id
+    post:
+      summary: Replay a finding's stored candidate, or a report's bundles, again
+      responses: {"204": {description: Queued}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/status:
     get:
       summary: Get the ledger, windows, nodes, emitters and replay queue
       parameters: [*format]
       responses:
         "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/emitters:
     get:
       summary: List the emitters
@@ -67,7 +72,7 @@ paths:
         "200":
           description: The roster
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Emitter"}}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/emitters/retire:
     post:
       summary: Retire emitters by emitter id or instance id
@@ -78,7 +83,7 @@ paths:
         "200":
           description: The ids of the retired emitters
           content: {application/json: {schema: &strings {type: array, items: {type: string}}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/emitters/sync:
     post:
       summary: Retire the emitters that the orchestrator does not list
@@ -100,7 +105,7 @@ paths:
       summary: Forget a stopped node and remove its vote
       responses: &empty
         "204": {description: Done}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{id}/drain:
     parameters: *id
     post: {summary: Start draining a collector, responses: *empty}
@@ -115,7 +120,7 @@ paths:
       summary: Get this node's Raft state, even without a leader
       responses:
         "200": {description: "id, recovered, leader, term, last_entry and voters", content: {application/json: {}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/controller/override-recovery:
     post: {summary: "Recover this controller from the reachable logs, which can lose findings", responses: *empty}
   /metrics:
@@ -123,7 +128,7 @@ paths:
       summary: Get Prometheus metrics
       responses: &text
         "200": {description: Success, content: {text/plain: {}}}
-        default: *error
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get: {summary: Check that the process answers, security: [], responses: *text}
   /readyz:

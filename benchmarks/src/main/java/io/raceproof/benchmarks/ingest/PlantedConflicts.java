@@ -3,6 +3,7 @@ package io.raceproof.benchmarks.ingest;
 import io.raceproof.emitter.Emitter;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
@@ -145,7 +146,10 @@ final class PlantedConflicts implements AutoCloseable {
             emitter.getBuffer().getClock().readMicros() - candidate.witness().endMicros());
       }
       queue.completeJob(
-          WORKER_ID, job.jobId(), new Verdict.Refuted("generated traffic has no build to replay"));
+          WORKER_ID,
+          job.jobId(),
+          new Verdict.Refuted("generated traffic has no build to replay"),
+          ReplayInputs.NONE);
     }
   }
 }

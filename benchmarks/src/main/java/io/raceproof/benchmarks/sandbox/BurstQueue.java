@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.sandbox;
 
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Bundle;
@@ -45,7 +46,7 @@ final class BurstQueue implements ReplayQueue {
   public void renewLease(String workerId, long jobId) {}
 
   @Override
-  public void completeJob(String workerId, long jobId, Verdict verdict) {
+  public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs) {
     verdicts.get((int) jobId).complete(verdict);
   }
 }

@@ -130,6 +130,7 @@ public final class SandboxCommand implements Callable<Integer> {
             queue,
             CollectorDirectory.NONE,
             corpus::buggyBuild,
+            () -> 0,
             sandboxOptions,
             workDirectory)) {
       worker.start();

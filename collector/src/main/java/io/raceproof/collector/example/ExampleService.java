@@ -7,6 +7,7 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Event;
@@ -132,8 +133,8 @@ public final class ExampleService implements ExampleSource {
     return store.readTraces(traceId);
   }
 
-  @Override
-  public SitePage listSites(long cursor) {
+  /** Returns the sites that were added or improved since {@code cursor}. */
+  public ReaderRegistry.SitePage listSites(long cursor) {
     return store.listSites(cursor);
   }
 

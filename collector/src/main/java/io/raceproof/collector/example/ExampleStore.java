@@ -1,6 +1,7 @@
 package io.raceproof.collector.example;
 
 import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -134,14 +135,15 @@ final class ExampleStore {
         .toList();
   }
 
-  synchronized ExampleSource.SitePage listSites(long cursor) {
-    return new ExampleSource.SitePage(
+  synchronized ReaderRegistry.SitePage listSites(long cursor) {
+    return new ReaderRegistry.SitePage(
         cursor == sequence
             ? List.of()
             : streamEntries()
                 .filter(entry -> entry.sequence > cursor || cursor > sequence)
                 .map(Entry::site)
                 .toList(),
+        cursor,
         sequence);
   }
 

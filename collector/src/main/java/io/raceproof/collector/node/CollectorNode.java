@@ -30,7 +30,6 @@ import io.raceproof.collector.window.WindowMonitor;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorStatus;
-import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
 import java.io.IOException;
@@ -120,7 +119,7 @@ public final class CollectorNode {
   /**
    * Starts to keep example traces in {@code directory}. Call it before the node receives batches.
    */
-  public ExampleSource startExampleService(Path directory, Platform platform) throws IOException {
+  public ExampleService startExampleService(Path directory, Platform platform) throws IOException {
     ExampleService examples =
         new ExampleService(
             directory,

@@ -21,17 +21,25 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Answers queries for findings. Owners and suppressions come from the leader's current
  * configuration.
  */
 final class FindingService implements FindingStore {
+  private static final Pattern CONFIGURATION_LINE = Pattern.compile("\\w: [\\[{]");
+
   private final StateAccess access;
   private final AdmissionService admission;
   private final Supplier<Configuration> configuration;
@@ -64,7 +72,7 @@ final class FindingService implements FindingStore {
   @Override
   public FindingDetail getFinding(String id) throws IOException {
     admission.saveOccurrences();
-    record Match(Finding finding, Optional<StoredBundle> bundle) {}
+    record Match(Finding finding, Optional<StoredBundle> bundle, List<Finding> variants) {}
     Match match =
         access.readLinearizable(
             state -> {
@@ -73,11 +81,51 @@ final class FindingService implements FindingStore {
                   bundle
                       .map(StoredBundle::finding)
                       .orElseGet(() -> describeSignature(state, requireSignature(state, id))),
-                  bundle);
+                  bundle,
+                  findGroup(state, id).map(this::describeVariants).orElse(List.of()));
             });
+    List<Finding> variants =
+        match.finding().state() == FindingState.INCONCLUSIVE
+            ? listSameQuestion(id)
+            : match.variants();
     return new FindingDetail(
         match.finding(),
-        match.bundle().isPresent() ? match.bundle().get().readProof(access) : null);
+        match.bundle().isPresent() ? match.bundle().get().readProof(access) : null,
+        variants.size() > 1 ? variants : List.of());
+  }
+
+  @Override
+  public void retryFinding(String id) throws IOException {
+    List<Report> reports =
+        access.readLinearizable(
+            state -> findGroup(state, id).map(ReportGroup::reports).orElse(List.of()));
+    Set<String> questionIds =
+        listSameQuestion(id).stream().map(Finding::id).collect(Collectors.toSet());
+    List<String> signatureIds = new ArrayList<>();
+    List<Report> reruns = new ArrayList<>(reports);
+    access.forEachLocked(
+        listHistories(),
+        (state, history) -> {
+          Optional<Report> report =
+              history.findReport(state.getReports()).filter(reports::contains);
+          if (!history.listKeptCandidates().isEmpty()
+              && (report.isPresent() || questionIds.contains(history.getId()))) {
+            signatureIds.add(history.getId());
+            report.ifPresent(reruns::remove);
+          }
+        });
+    if (signatureIds.isEmpty() && reruns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "finding "
+              + id
+              + " is "
+              + Json.formatEnum(getFinding(id).finding().state())
+              + " and has no stored candidate; its next occurrence is replayed");
+    }
+    access.commitCommand(new StateCommand.EnqueueRetries(signatureIds, access.getTime()));
+    access.commitCommand(
+        new StateCommand.EnqueueReruns(
+            reruns.stream().map(Report::getId).toList(), access.getTime()));
   }
 
   @Override
@@ -102,8 +150,13 @@ final class FindingService implements FindingStore {
   @Override
   public void deleteFinding(String id) throws IOException {
     // Throws for an unknown id.
-    var unused = access.readLinearizable(state -> findBundle(state, id));
-    access.commitCommand(new StateCommand.DeleteFinding(id));
+    var unused = access.readLinearizable(state -> findGroup(state, id));
+    for (String memberId :
+        Stream.concat(listSameQuestion(id).stream().map(Finding::id), Stream.of(id))
+            .distinct()
+            .toList()) {
+      access.commitCommand(new StateCommand.DeleteFinding(memberId));
+    }
   }
 
   @Override
@@ -111,15 +164,21 @@ final class FindingService implements FindingStore {
     return access.readLinearizable(
         state ->
             state.getReports().listReports().stream()
-                .filter(report -> !report.isAnnounced())
-                .map(this::describeReport)
+                .filter(FindingService::startsGroup)
+                .map(report -> ReportGroup.of(state, report))
+                .filter(group -> !group.isAnnounced())
+                .map(this::describeGroup)
                 .filter(finding -> finding.state() == FindingState.CONFIRMED)
                 .toList());
   }
 
   @Override
   public void markAnnounced(String id) throws IOException {
-    access.commitCommand(new StateCommand.MarkAnnounced(id));
+    access.commitCommand(
+        new StateCommand.MarkAnnounced(
+            access.callLocked(
+                state ->
+                    findGroup(state, id).map(group -> group.getPrimary().getId()).orElse(id))));
   }
 
   static Map<FindingState, Integer> countStates(List<Finding> findings) {
@@ -134,26 +193,100 @@ final class FindingService implements FindingStore {
   /** Reads reports last, so that a signature which is confirmed meanwhile is not omitted. */
   List<Finding> listAll() throws IOException {
     List<Finding> findings = new ArrayList<>();
-    access.forEachLocked(
-        access.readLinearizable(state -> List.copyOf(state.getSignatures().listHistories())),
-        (state, history) -> {
-          if (history.findReport(state.getReports()).isEmpty()) {
-            findings.add(describeSignature(state, history));
-          }
-        });
+    groupByQuestion()
+        .forEach(
+            members ->
+                findings.add(
+                    members.size() == 1 ? members.get(0) : members.get(0).withTotalsOf(members)));
     access.forEachLocked(
         access.callLocked(state -> List.copyOf(state.getReports().listReports())),
-        (state, report) -> findings.add(describeReport(report)));
+        (state, report) -> {
+          ReportGroup group = ReportGroup.of(state, report);
+          if (startsGroup(report) && !group.reports().isEmpty()) {
+            findings.add(describeGroup(group));
+          }
+        });
     return findings;
   }
 
+  /** Returns the findings of the signatures without a report, oldest first in each group. */
+  private Collection<List<Finding>> groupByQuestion() throws IOException {
+    Map<String, List<Finding>> groups = new LinkedHashMap<>();
+    access.forEachLocked(
+        listHistories(),
+        (state, history) -> {
+          if (history.findReport(state.getReports()).isEmpty()) {
+            Finding finding = describeSignature(state, history);
+            groups
+                .computeIfAbsent(identifyQuestion(history, finding), question -> new ArrayList<>())
+                .add(finding);
+          }
+        });
+    groups
+        .values()
+        .forEach(
+            members ->
+                members.sort(
+                    Comparator.comparing(Finding::firstSeenAt).thenComparing(Finding::id)));
+    return groups.values();
+  }
+
+  /**
+   * A line of configuration answers every finding that asks for it. Any other remedy is one
+   * question per key pattern.
+   */
+  private static String identifyQuestion(SignatureHistory history, Finding finding) {
+    return history.listKeptCandidates().stream()
+        .filter(
+            kept -> finding.state() == FindingState.INCONCLUSIVE && kept.state() == finding.state())
+        .findFirst()
+        .map(
+            kept ->
+                CONFIGURATION_LINE.matcher(kept.remedy()).find()
+                    ? kept.remedy()
+                    : kept.remedy() + kept.job().witness().signature().patternId())
+        .orElse(finding.id());
+  }
+
+  private List<Finding> listSameQuestion(String id) throws IOException {
+    return groupByQuestion().stream()
+        .filter(members -> members.stream().anyMatch(member -> member.id().equals(id)))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private List<SignatureHistory> listHistories() throws IOException {
+    return access.readLinearizable(state -> List.copyOf(state.getSignatures().listHistories()));
+  }
+
+  private static boolean startsGroup(Report report) {
+    return report.getId().equals(report.getGroupId());
+  }
+
   /** The id of a confirmed signature leads to its report. */
-  private Optional<StoredBundle> findBundle(ControllerState state, String id) {
+  private static Optional<ReportGroup> findGroup(ControllerState state, String id) {
     return state
         .getReports()
         .findReport(id)
         .or(() -> requireSignature(state, id).findReport(state.getReports()))
-        .map(report -> new StoredBundle(describeReport(report), report.getProof()));
+        .map(report -> ReportGroup.of(state, report));
+  }
+
+  private Optional<StoredBundle> findBundle(ControllerState state, String id) {
+    return findGroup(state, id)
+        .map(
+            group ->
+                IntStream.range(0, group.reports().size())
+                    .filter(index -> group.getVariantId(index).equals(id))
+                    .mapToObj(
+                        index ->
+                            new StoredBundle(
+                                describeVariants(group).get(index),
+                                group.reports().get(index).getProof()))
+                    .findFirst()
+                    .orElseGet(
+                        () ->
+                            new StoredBundle(describeGroup(group), group.getPrimary().getProof())));
   }
 
   private static SignatureHistory requireSignature(ControllerState state, String id) {
@@ -168,8 +301,19 @@ final class FindingService implements FindingStore {
     return applyConfiguration(finding, finding.resources().stream().limit(1).toList());
   }
 
-  private Finding describeReport(Report report) {
-    return applyConfiguration(report.toFinding(), report.listContestedKeys());
+  private Finding describeGroup(ReportGroup group) {
+    return applyConfiguration(group.toFinding(), group.listContestedKeys());
+  }
+
+  private List<Finding> describeVariants(ReportGroup group) {
+    List<Finding> variants = new ArrayList<>();
+    for (Report report : group.reports()) {
+      variants.add(
+          applyConfiguration(
+              report.toFinding().withId(group.getVariantId(variants.size())),
+              report.listContestedKeys()));
+    }
+    return variants;
   }
 
   private Finding applyConfiguration(Finding finding, Collection<String> contestedKeys) {

@@ -26,6 +26,7 @@ public final class LeaderServices {
   private final LeaseService leases;
   private final AdmissionService admission;
   private final ReportReviewer reviewer;
+  private final RetryService retries;
   private final List<Object> services;
   private Instant nextSaveAt;
   private Instant nextReviewAt;
@@ -45,6 +46,7 @@ public final class LeaderServices {
     leases = new LeaseService(access, nodes, new JobSelector(untested));
     admission = new AdmissionService(access, nodes, untested);
     reviewer = new ReportReviewer(access, nodes, coverage);
+    retries = new RetryService(access, nodes);
     FindingService findings = new FindingService(access, admission, configuration);
     StatusService status =
         new StatusService(
@@ -65,6 +67,7 @@ public final class LeaderServices {
             admission,
             findings,
             status,
+            retries,
             new RosterService(access, coverage));
     nextSaveAt = clock.instant().plus(SAVE_INTERVAL);
     nextReviewAt = clock.instant();
@@ -89,6 +92,7 @@ public final class LeaderServices {
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);
       reviewer.enqueueReruns();
+      retries.enqueueRetries();
       reviewer.markLateEvidence();
     }
     if (!now.isBefore(nextSaveAt)) {

@@ -6,6 +6,7 @@ import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.controller.state.StoredProof;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
@@ -38,7 +39,8 @@ final class LeaseService implements ReplayQueue {
   private final JobSelector selector;
 
   /** {@code report} is null unless {@code job} is a rerun. */
-  private record LeasedJob(Job job, @Nullable StoredBundle report) {
+  private record LeasedJob(
+      Job job, @Nullable StoredBundle report, Map<String, String> deployedDigests) {
     static LeasedJob of(ControllerState state, Job job) {
       return new LeasedJob(
           job,
@@ -46,14 +48,16 @@ final class LeaseService implements ReplayQueue {
               .getReports()
               .findReport(job.groupId())
               .map(report -> new StoredBundle(report.toFinding(), report.getProof()))
-              .orElse(null));
+              .orElse(null),
+          state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of());
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
       return new ReplayJob(
           job.id(),
           Bytes.wrap(access.readBlob(job.candidate())),
-          report == null ? null : report.readBundle(access));
+          report == null ? null : report.readBundle(access),
+          deployedDigests);
     }
   }
 
@@ -98,13 +102,15 @@ final class LeaseService implements ReplayQueue {
   }
 
   @Override
-  public void completeJob(String workerId, long jobId, Verdict verdict) throws IOException {
+  public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
+      throws IOException {
     Map<String, Long> fingerprints =
         access.callLocked(
             state -> {
               Set<String> services =
                   new HashSet<>(
                       state.getJobs().findJob(jobId).map(Job::services).orElse(List.of()));
+              services.addAll(inputs.buildDigests().keySet());
               if (verdict instanceof Verdict.Confirmed confirmed) {
                 services.addAll(confirmed.proof().listServices());
                 leases
@@ -125,10 +131,11 @@ final class LeaseService implements ReplayQueue {
               jobId,
               StoredProof.of(stored, candidate, confirmed.proof()),
               fingerprints,
+              inputs,
               access.getTime()));
     } else {
       access.commitCommand(
-          new StateCommand.CompleteJob(jobId, verdict, fingerprints, access.getTime()));
+          new StateCommand.CompleteJob(jobId, verdict, fingerprints, inputs, access.getTime()));
     }
   }
 

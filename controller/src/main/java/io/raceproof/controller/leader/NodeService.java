@@ -8,6 +8,7 @@ import io.raceproof.protocol.cluster.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -94,6 +95,18 @@ final class NodeService implements NodeRegistry {
     return reports.keySet().stream()
         .flatMap(id -> findLiveReport(id).map(NodeReport::sandbox).stream())
         .toList();
+  }
+
+  /**
+   * During a rollout the workers disagree, and a rerun's verdict would depend on which one ran it.
+   */
+  Map<String, Long> getAgreedFingerprints() {
+    List<NodeReport.Sandbox> sandboxes = listSandboxes();
+    Map<String, Long> agreed =
+        new HashMap<>(sandboxes.isEmpty() ? Map.of() : sandboxes.get(0).buildFingerprints());
+    sandboxes.forEach(
+        sandbox -> agreed.entrySet().retainAll(sandbox.buildFingerprints().entrySet()));
+    return agreed;
   }
 
   int countSlots() {

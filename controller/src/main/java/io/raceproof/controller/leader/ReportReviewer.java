@@ -3,13 +3,11 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
-import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +27,7 @@ final class ReportReviewer {
   }
 
   void enqueueReruns() throws IOException {
-    Map<String, Long> builds = getAgreedFingerprints();
+    Map<String, Long> builds = nodes.getAgreedFingerprints();
     List<String> reportIds =
         access.callLocked(
             state -> {
@@ -80,18 +78,6 @@ final class ReportReviewer {
     for (StateCommand command : commands) {
       access.commitCommand(command);
     }
-  }
-
-  /**
-   * During a rollout the workers disagree, and a rerun's verdict would depend on which one ran it.
-   */
-  private Map<String, Long> getAgreedFingerprints() {
-    List<NodeReport.Sandbox> sandboxes = nodes.listSandboxes();
-    Map<String, Long> agreed =
-        new HashMap<>(sandboxes.isEmpty() ? Map.of() : sandboxes.get(0).buildFingerprints());
-    sandboxes.forEach(
-        sandbox -> agreed.entrySet().retainAll(sandbox.buildFingerprints().entrySet()));
-    return agreed;
   }
 
   private static boolean hasNewBuild(Report report, Map<String, Long> builds) {

@@ -1,6 +1,5 @@
 package io.raceproof.controller.state;
 
-import io.raceproof.protocol.finding.Verdict;
 import java.time.Duration;
 
 /**
@@ -9,7 +8,7 @@ import java.time.Duration;
  *
  * @param replayCount verdicts for which service code ran or failed to run
  * @param orderedCount {@code Ordered} verdicts since the last replay; they leave the class untested
- * @param inconclusive whether the last replay could not decide
+ * @param inconclusive whether the last replay could not decide and its candidate is gone
  */
 public record ClassHistory(
     WitnessClass witnessClass,
@@ -66,11 +65,9 @@ public record ClassHistory(
     return orderedCount >= ORDERED.immediateCount();
   }
 
-  ClassHistory withVerdict(Verdict verdict, long atMillis) {
-    return verdict instanceof Verdict.Ordered
-        ? new ClassHistory(
-            witnessClass, replayCount, lastReplayMillis, orderedCount + 1, atMillis, inconclusive)
-        : withReplay(atMillis, verdict instanceof Verdict.Inconclusive);
+  ClassHistory withOrderedVerdict(long atMillis) {
+    return new ClassHistory(
+        witnessClass, replayCount, lastReplayMillis, orderedCount + 1, atMillis, inconclusive);
   }
 
   ClassHistory withReplay(long atMillis, boolean undecided) {

@@ -79,6 +79,13 @@ public final class ControllerState implements ReplicatedState {
     runLocked(
         () -> {
           getJobs().listJobs().forEach(job -> ids.add(job.candidate()));
+          getSignatures()
+              .listHistories()
+              .forEach(
+                  history ->
+                      history
+                          .listKeptCandidates()
+                          .forEach(kept -> ids.add(kept.job().candidate())));
           for (Report report : getReports().listReports()) {
             ids.add(report.getProof().candidate());
             ids.add(report.getProof().proof());
@@ -130,6 +137,8 @@ public final class ControllerState implements ReplicatedState {
       replays.enqueueCandidate(enqueue);
     } else if (command instanceof StateCommand.EnqueueReruns enqueue) {
       replays.enqueueReruns(enqueue);
+    } else if (command instanceof StateCommand.EnqueueRetries enqueue) {
+      replays.enqueueRetries(enqueue);
     } else if (command instanceof StateCommand.CompleteJob complete) {
       replays.completeJob(complete);
     } else if (command instanceof StateCommand.ConfirmJob confirm) {

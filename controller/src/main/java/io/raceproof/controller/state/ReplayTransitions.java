@@ -1,5 +1,8 @@
 package io.raceproof.controller.state;
 
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +87,29 @@ final class ReplayTransitions {
     }
   }
 
+  void enqueueRetries(StateCommand.EnqueueRetries command) {
+    for (String id : command.signatureIds()) {
+      for (KeptCandidate kept :
+          signatures.findHistory(id).map(SignatureHistory::listKeptCandidates).orElse(List.of())) {
+        Job first = kept.job();
+        if (jobs.listGroupJobs(id).stream()
+            .noneMatch(job -> job.witness().equals(first.witness()))) {
+          jobs.addJob(
+              new Job(
+                  jobs.allocateJobId(command.at()),
+                  id,
+                  first.witnessClass().isAnomalous() ? Priority.NEW_ANOMALY : Priority.NEW_CLASS,
+                  first.witness(),
+                  first.candidate(),
+                  first.witnessClass(),
+                  first.services(),
+                  first.processCount(),
+                  command.at()));
+        }
+      }
+    }
+  }
+
   void completeJob(StateCommand.CompleteJob command) {
     Job job = jobs.findJob(command.jobId()).orElse(null);
     if (job == null) {
@@ -95,7 +121,27 @@ final class ReplayTransitions {
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
-    signatures.recordVerdict(history, job.witness(), command.verdict(), command.at());
+    boolean retry = signatures.isRetry(job);
+    signatures.recordVerdict(history, job, command);
+    if (retry && command.verdict() instanceof Verdict.Benign benign) {
+      history
+          .findReport(reports)
+          .ifPresent(report -> withdrawUnlessProven(report, benign.reason()));
+    }
+  }
+
+  /** A low report's retry may find that a new reader or declaration makes it benign. */
+  private void withdrawUnlessProven(Report report, String reason) {
+    if (report.getSeverity() == Severity.LOW
+        && signatures.listHistories().stream()
+            .filter(ReplayTransitions::holdsProof)
+            .noneMatch(history -> history.findReport(reports).filter(report::equals).isPresent())) {
+      report.markBenign(reason);
+    }
+  }
+
+  private static boolean holdsProof(SignatureHistory history) {
+    return history.getKeptCandidates().findFirst(FindingState.CONFIRMED).isPresent();
   }
 
   void confirmJob(StateCommand.ConfirmJob command) {
@@ -109,7 +155,7 @@ final class ReplayTransitions {
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
-    signatures.recordProof(history, job.witness(), command.at());
+    signatures.recordProof(history, job, command);
     history.attachReport(addProof(job, command));
     for (Job queued : jobs.listGroupJobs(history.getId())) {
       if (history.isProven(queued.witness(), reports)) {
@@ -120,11 +166,13 @@ final class ReplayTransitions {
 
   private Report addProof(Job job, StateCommand.ConfirmJob command) {
     Report.ProofSummary summary = Report.ProofSummary.of(job, command.proof(), command.at());
+    List<Report> related =
+        command.inputs() == null
+            ? reports.listRelatedReports(summary)
+            : List.of(reports.obtainVariant(summary));
     Map<String, Report.ProofSummary> previousProofs = new LinkedHashMap<>();
-    reports
-        .listRelatedReports(summary)
-        .forEach(related -> previousProofs.put(related.getId(), related.getProof()));
-    Report report = reports.mergeReports(summary);
+    related.forEach(report -> previousProofs.put(report.getId(), report.getProof()));
+    Report report = command.inputs() == null ? reports.mergeReports(summary) : related.get(0);
     report.addProof(summary, command.buildFingerprints());
     previousProofs.forEach(
         (reportId, previous) -> {
@@ -155,13 +203,17 @@ final class ReplayTransitions {
     if (report == null) {
       history.ifPresent(this::removeSignature);
     } else {
-      removeSignatures(report);
-      // A rerun may be queued under the id of a report that was merged into this one.
-      List.copyOf(jobs.listJobs()).stream()
-          .filter(job -> reports.findReport(job.groupId()).filter(report::equals).isPresent())
-          .forEach(jobs::removeJob);
-      reports.removeReport(report);
+      reports.listGroup(report.getGroupId()).forEach(this::deleteReport);
     }
+  }
+
+  private void deleteReport(Report report) {
+    removeSignatures(report);
+    // A rerun may be queued under the id of a report that was merged into this one.
+    List.copyOf(jobs.listJobs()).stream()
+        .filter(job -> reports.findReport(job.groupId()).filter(report::equals).isPresent())
+        .forEach(jobs::removeJob);
+    reports.removeReport(report);
   }
 
   private void removeSignatures(Report report) {

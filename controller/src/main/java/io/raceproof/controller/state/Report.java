@@ -7,6 +7,7 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
@@ -19,8 +20,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One proven root cause, however many signatures show it. */
+/**
+ * One harm between one pair of endpoints, however many signatures show it. The reports of a group
+ * share a root cause and form one finding.
+ */
 @Stored
 public final class Report {
   private static final int MAX_CONTESTED_KEYS = 64;
@@ -30,12 +35,19 @@ public final class Report {
   /** One contested key of each key pattern, so that a suppression must cover all of them. */
   private final SortedMap<Long, String> contestedKeys = new TreeMap<>();
 
+  /** The id of the first report of the group; null in that one. */
+  private @Nullable String groupId;
+
+  /** In the first report of a group: the root causes that all its proofs share. */
+  private @Nullable List<String> sharedCauses;
+
   private ProofSummary proof;
   private SortedMap<String, Long> buildFingerprints = new TreeMap<>();
   private Instant firstSeenAt;
   private Instant confirmedAt;
   private long occurrenceCount;
   private boolean fixed;
+  private boolean benign;
   private boolean announced;
   private String rerunNote = "";
   private String lateEvidence = "";
@@ -48,7 +60,26 @@ public final class Report {
       Diagnosis diagnosis,
       Evidence evidence,
       List<String> services,
+      List<String> endpoints,
       Instant provenAt) {
+    /** Version 1 has no {@code endpoints}. */
+    public ProofSummary {
+      endpoints = Objects.requireNonNullElse(endpoints, List.of());
+    }
+
+    /** A proof without a root cause is grouped by its signature. */
+    List<String> listCauses() {
+      return diagnosis.rootCauses().isEmpty()
+          ? List.of(SignatureTable.getId(witness.signature()))
+          : diagnosis.rootCauses().stream().sorted().toList();
+    }
+
+    boolean isSameVariant(ProofSummary other) {
+      return diagnosis.harm() == other.diagnosis.harm()
+          && (endpoints.equals(other.endpoints)
+              || witness.signature().equals(other.witness.signature()));
+    }
+
     static ProofSummary of(Job job, StoredProof proof, Instant at) {
       return new ProofSummary(
           Objects.requireNonNullElse(proof.minimizedCandidate(), job.candidate()),
@@ -57,6 +88,7 @@ public final class Report {
           proof.diagnosis(),
           proof.evidence(),
           proof.services(),
+          proof.endpoints(),
           at);
     }
   }
@@ -71,6 +103,21 @@ public final class Report {
 
   public String getId() {
     return id;
+  }
+
+  public String getGroupId() {
+    return Objects.requireNonNullElse(groupId, id);
+  }
+
+  public Severity getSeverity() {
+    return proof.diagnosis().severity();
+  }
+
+  public FindingState getState() {
+    if (fixed) {
+      return FindingState.FIXED;
+    }
+    return benign ? FindingState.BENIGN : FindingState.CONFIRMED;
   }
 
   public ProofSummary getProof() {
@@ -96,13 +143,13 @@ public final class Report {
 
   public Finding toFinding() {
     String reason =
-        Stream.of(fixed ? "" : "a replay reproduced the harm", rerunNote, lateEvidence)
+        Stream.of(fixed || benign ? "" : "a replay reproduced the harm", rerunNote, lateEvidence)
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("; "));
     Diagnosis diagnosis = proof.diagnosis();
     return new Finding(
         id,
-        fixed ? FindingState.FIXED : FindingState.CONFIRMED,
+        getState(),
         reason,
         diagnosis.harm(),
         diagnosis.severity(),
@@ -116,6 +163,21 @@ public final class Report {
         confirmedAt);
   }
 
+  void joinGroup(Report first) {
+    groupId = first.id;
+  }
+
+  /** Returns those of {@code causes} that every proof of this report's group has. */
+  List<String> intersectCauses(List<String> causes) {
+    return Objects.requireNonNullElse(sharedCauses, proof.listCauses()).stream()
+        .filter(causes::contains)
+        .toList();
+  }
+
+  void retainCauses(List<String> causes) {
+    sharedCauses = intersectCauses(causes);
+  }
+
   Instant getConfirmedAt() {
     return confirmedAt;
   }
@@ -126,16 +188,21 @@ public final class Report {
   }
 
   /**
-   * Adds a proof on the given builds. It becomes the shown one if it reopens the report or is the
-   * first that production ran.
+   * Adds a proof on the given builds. It becomes the shown one if it reopens the report, is more
+   * severe, or is the first that production ran.
    */
   void addProof(ProofSummary added, Map<String, Long> fingerprints) {
     added.diagnosis().resources().stream()
         .findFirst()
         .ifPresent(key -> addContestedKey(added.witness().signature().patternId(), key));
+    int severityOrder = added.diagnosis().severity().compareTo(getSeverity());
     if (fixed
+        || benign
         || added.equals(proof)
-        || (proof.evidence() == Evidence.PREDICTED && added.evidence() == Evidence.OBSERVED)) {
+        || severityOrder > 0
+        || (severityOrder == 0
+            && proof.evidence() == Evidence.PREDICTED
+            && added.evidence() == Evidence.OBSERVED)) {
       proof = added;
       buildFingerprints = new TreeMap<>(fingerprints);
       lateEvidence = "";
@@ -159,10 +226,18 @@ public final class Report {
     if (verdict instanceof Verdict.Inconclusive) {
       rerunNote =
           "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
+    } else if (verdict instanceof Verdict.Benign) {
+      markBenign(verdict.describeReason());
     } else {
       fixed = true;
       rerunNote = "the catalog's new build is free of the harm: " + verdict.describeReason();
     }
+  }
+
+  void markBenign(String reason) {
+    fixed = false;
+    benign = true;
+    rerunNote = reason;
   }
 
   boolean isFixed() {
@@ -179,8 +254,9 @@ public final class Report {
 
   private void markReproduced(Instant at) {
     rerunNote = fixed ? "reopened after a fix" : "";
-    if (fixed) {
+    if (fixed || benign) {
       fixed = false;
+      benign = false;
       announced = false;
       confirmedAt = at;
     }

@@ -8,16 +8,21 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The reports, oldest first. Each root cause key maps to one report. A report's id is the hash of
- * one of its keys, and the hash of each other key remains an alias.
+ * The reports, oldest first. All proofs of a group share a root cause, whose hash is the id of the
+ * group and of its first report. Later reports append their number to it.
  */
 @Stored
 public final class ReportTable {
+  private static final int MAX_GROUP_SIZE = 32;
+
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final SortedMap<String, String> reportIdsByCause = new TreeMap<>();
 
@@ -25,9 +30,63 @@ public final class ReportTable {
     return Collections.unmodifiableCollection(reports.values());
   }
 
-  /** Finds a report by its id, or by the id of a report that was merged into it. */
+  /**
+   * Finds a report by its id, by the variant id of a group's first report, or by the id of a report
+   * that was merged into it.
+   */
   public Optional<Report> findReport(String id) {
-    return Optional.ofNullable(reportIdsByCause.get(id)).map(reports::get);
+    return Optional.ofNullable(
+            reportIdsByCause.get(id.endsWith("-1") ? id.substring(0, id.length() - 2) : id))
+        .map(reports::get);
+  }
+
+  /** Returns the reports of the group {@code groupId}, oldest first. */
+  public List<Report> listGroup(String groupId) {
+    return IntStream.rangeClosed(1, MAX_GROUP_SIZE)
+        .mapToObj(number -> reports.get(number == 1 ? groupId : groupId + "-" + number))
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Returns the report with the harm and endpoints of {@code proof} in the oldest group that shares
+   * a root cause with it, creating either.
+   */
+  Report obtainVariant(Report.ProofSummary proof) {
+    List<String> causes = proof.listCauses();
+    Report first =
+        reports.values().stream()
+            .filter(
+                report ->
+                    report.getId().equals(report.getGroupId())
+                        && !report.intersectCauses(causes).isEmpty())
+            .findFirst()
+            .orElseGet(
+                () ->
+                    addReport(
+                        Stream.iterate(causes.get(0), cause -> cause + "+")
+                            .map(ReportTable::hashCause)
+                            .filter(id -> findReport(id).isEmpty())
+                            .findFirst()
+                            .orElseThrow(),
+                        proof));
+    first.retainCauses(causes);
+    List<Report> group = listGroup(first.getId());
+    Optional<Report> same =
+        group.stream().filter(report -> report.getProof().isSameVariant(proof)).findFirst();
+    if (same.isPresent() || group.size() == MAX_GROUP_SIZE) {
+      return same.orElse(group.get(group.size() - 1));
+    }
+    Report added = addReport(first.getId() + "-" + (group.size() + 1), proof);
+    added.joinGroup(first);
+    return added;
+  }
+
+  private Report addReport(String id, Report.ProofSummary proof) {
+    Report report = new Report(id, proof);
+    reports.put(id, report);
+    reportIdsByCause.put(id, id);
+    return report;
   }
 
   /** Returns the reports that share a root cause with {@code proof}, oldest first. */
@@ -41,6 +100,8 @@ public final class ReportTable {
 
   /**
    * Merges the reports related to {@code proof} into the oldest, or creates one, and returns it.
+   * Only version 1 log entries do this, so that replaying them gives the state of a version 1
+   * snapshot.
    */
   Report mergeReports(Report.ProofSummary proof) {
     List<String> causeIds = listCauseIds(proof);
@@ -62,13 +123,10 @@ public final class ReportTable {
   }
 
   private static List<String> listCauseIds(Report.ProofSummary proof) {
-    List<String> rootCauses = proof.diagnosis().rootCauses();
-    return (rootCauses.isEmpty()
-            ? List.of(SignatureTable.getId(proof.witness().signature()))
-            : rootCauses)
-        .stream()
-            .sorted()
-            .map(cause -> "rp-" + HexFormat.of().toHexDigits(Hashing.hashText(cause), 12))
-            .toList();
+    return proof.listCauses().stream().map(ReportTable::hashCause).toList();
+  }
+
+  private static String hashCause(String cause) {
+    return "rp-" + HexFormat.of().toHexDigits(Hashing.hashText(cause), 12);
   }
 }

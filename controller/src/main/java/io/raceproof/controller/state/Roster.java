@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,18 @@ public final class Roster {
 
   public Collection<RosterEntry> listEntries() {
     return Collections.unmodifiableCollection(entries.values());
+  }
+
+  /** Returns, by service, the build of the live emitter that started last. */
+  public Map<String, String> getDeployedDigests() {
+    Map<String, String> digests = new HashMap<>();
+    listEntries().stream()
+        .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
+        .map(RosterEntry::registration)
+        .sorted(Comparator.comparingLong(EmitterRegistration::startMicros))
+        .forEach(
+            emitter -> digests.put(emitter.origin().service(), emitter.origin().buildDigest()));
+    return digests;
   }
 
   public Optional<RosterEntry> findEntry(long emitterId) {

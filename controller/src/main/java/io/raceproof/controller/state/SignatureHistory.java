@@ -2,9 +2,11 @@ package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.ConflictSummary;
@@ -29,8 +31,14 @@ public final class SignatureHistory {
   private final List<ClassHistory> classes = new ArrayList<>();
   private long occurrenceCount;
   private String refutedReason = "";
-  private String benignReason = "";
+  private final KeptCandidates kept = new KeptCandidates();
+
+  /**
+   * Only version 1 wrote this and {@link ClassHistory#inconclusive}, for verdicts whose candidates
+   * it did not keep.
+   */
   private String inconclusiveReason = "";
+
   private StateCommand.@Nullable MarkIncomplete incomplete;
   private @Nullable String reportId;
 
@@ -52,16 +60,26 @@ public final class SignatureHistory {
 
   /**
    * Whether {@code witness} only counts as an occurrence. A new anomaly may still upgrade a
-   * predicted report to observed.
+   * predicted report to observed, or a low one to high.
    */
   public boolean isProven(Witness witness, ReportTable reports) {
     return findReport(reports)
+        .filter(report -> report.getState() != FindingState.BENIGN)
         .filter(
             report ->
-                report.getProof().evidence() == Evidence.OBSERVED
+                (report.getProof().evidence() == Evidence.OBSERVED
+                        && report.getSeverity() == Severity.HIGH)
                     || witness.anomaly() == Anomaly.NONE
                     || !getClassHistory(witness).isUntested())
         .isPresent();
+  }
+
+  public List<KeptCandidate> listKeptCandidates() {
+    return kept.listAll();
+  }
+
+  KeptCandidates getKeptCandidates() {
+    return kept;
   }
 
   public int countTestedClasses() {
@@ -109,9 +127,17 @@ public final class SignatureHistory {
     FindingState state = FindingState.REFUTED;
     String reason = refutedReason;
     ConflictSummary conflict = identity.conflict();
-    if (jobs.stream().anyMatch(job -> findClass(job.witnessClass()).isEmpty())) {
+    Optional<KeptCandidate> undecided = kept.findFirst(FindingState.INCONCLUSIVE);
+    Optional<KeptCandidate> benign = kept.findFirst(FindingState.BENIGN);
+    if (jobs.stream()
+        .anyMatch(
+            job ->
+                findClass(job.witnessClass()).isEmpty() || kept.containsWitness(job.witness()))) {
       state = FindingState.PENDING;
       reason = "waiting for a replay";
+    } else if (undecided.isPresent()) {
+      state = FindingState.INCONCLUSIVE;
+      reason = undecided.get().reason();
     } else if (classes.stream().anyMatch(ClassHistory::inconclusive)) {
       state = FindingState.INCONCLUSIVE;
       reason = inconclusiveReason;
@@ -119,9 +145,9 @@ public final class SignatureHistory {
       state = FindingState.INCOMPLETE;
       reason = incomplete.reason();
       conflict = incomplete.conflict();
-    } else if (!benignReason.isEmpty()) {
+    } else if (benign.isPresent()) {
       state = FindingState.BENIGN;
-      reason = benignReason;
+      reason = benign.get().reason();
     }
     return new Finding(
         identity.id(),
@@ -146,6 +172,7 @@ public final class SignatureHistory {
   boolean isRefuted() {
     return reportId == null
         && !classes.isEmpty()
+        && kept.findFirst(FindingState.INCONCLUSIVE).isEmpty()
         && classes.stream().noneMatch(ClassHistory::inconclusive);
   }
 
@@ -169,21 +196,53 @@ public final class SignatureHistory {
     }
   }
 
-  void recordProof(Witness witness, Instant at) {
-    ClassHistory history = getClassHistory(witness);
+  void recordProof(Job job, StateCommand.ConfirmJob command) {
+    ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
-    classes.add(history.withReplay(at.toEpochMilli(), /* undecided= */ false));
+    classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
+    kept.clear();
+    if (command.inputs() != null && command.proof().diagnosis().severity() == Severity.LOW) {
+      kept.addCandidate(
+          new KeptCandidate(
+              job,
+              FindingState.CONFIRMED,
+              "",
+              "",
+              command.buildFingerprints(),
+              command.inputs(),
+              KeptCandidate.Stage.FIRST_VERDICT));
+    }
   }
 
-  void recordVerdict(Witness witness, Verdict verdict, Instant at) {
-    ClassHistory history = getClassHistory(witness);
+  void recordVerdict(Job job, StateCommand.CompleteJob command) {
+    Verdict verdict = command.verdict();
+    ReplayInputs inputs = command.inputs();
+    ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
-    classes.add(history.withVerdict(verdict, at.toEpochMilli()));
-    if (verdict instanceof Verdict.Inconclusive) {
+    long atMillis = command.at().toEpochMilli();
+    classes.add(
+        verdict instanceof Verdict.Ordered
+            ? history.withOrderedVerdict(atMillis)
+            : history.withReplay(
+                atMillis, inputs == null && verdict instanceof Verdict.Inconclusive));
+    if (verdict instanceof Verdict.Ordered) {
+      kept.removeWitness(job.witness());
+    } else if (verdict instanceof Verdict.Refuted) {
+      kept.recordRefutation(job);
+    } else if (inputs == null) {
       inconclusiveReason = verdict.describeReason();
-    } else if (verdict instanceof Verdict.Benign) {
-      benignReason = verdict.describeReason();
-    } else if (verdict instanceof Verdict.Refuted
+    } else {
+      kept.addCandidate(
+          new KeptCandidate(
+              job,
+              verdict instanceof Verdict.Benign ? FindingState.BENIGN : FindingState.INCONCLUSIVE,
+              verdict.describeReason(),
+              verdict instanceof Verdict.Inconclusive undecided ? undecided.remedy() : "",
+              command.buildFingerprints(),
+              inputs,
+              KeptCandidate.Stage.FIRST_VERDICT));
+    }
+    if (verdict instanceof Verdict.Refuted
         || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {
       refutedReason = verdict.describeReason();
     }

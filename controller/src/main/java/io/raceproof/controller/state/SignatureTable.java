@@ -24,6 +24,7 @@ import java.util.TreeMap;
 public final class SignatureTable {
   static final int MAX_SIGNATURES = 50_000;
   private static final int MAX_TOTAL_CLASSES = 400_000;
+  private static final long MAX_KEPT_BYTES = 1L << 30;
 
   private final Map<String, SignatureHistory> histories = new LinkedHashMap<>();
 
@@ -31,6 +32,7 @@ public final class SignatureTable {
   private final SortedMap<Long, String> refutedLineages = new TreeMap<>();
 
   private int totalClassCount;
+  private long keptBytes;
 
   /** Returns the id of the finding that shows {@code signature} until it is confirmed. */
   public static String getId(Signature signature) {
@@ -85,24 +87,39 @@ public final class SignatureTable {
     return history;
   }
 
-  void recordProof(SignatureHistory history, Witness witness, Instant at) {
-    totalClassCount -= history.countTestedClasses();
-    history.recordProof(witness, at);
-    totalClassCount += history.countTestedClasses();
+  void recordProof(SignatureHistory history, Job job, StateCommand.ConfirmJob command) {
+    updateHistory(history, () -> history.recordProof(job, command));
   }
 
-  void recordVerdict(SignatureHistory history, Witness witness, Verdict verdict, Instant at) {
+  private void updateHistory(SignatureHistory history, Runnable update) {
     totalClassCount -= history.countTestedClasses();
-    history.recordVerdict(witness, verdict, at);
+    keptBytes -= history.getKeptCandidates().countBytes();
+    update.run();
     totalClassCount += history.countTestedClasses();
+    keptBytes += history.getKeptCandidates().countBytes();
+  }
+
+  /** Whether {@code job} replays a kept candidate. */
+  public boolean isRetry(Job job) {
+    return findHistory(job.groupId())
+        .filter(history -> history.getKeptCandidates().containsWitness(job.witness()))
+        .isPresent();
+  }
+
+  void recordVerdict(SignatureHistory history, Job job, StateCommand.CompleteJob command) {
+    updateHistory(history, () -> history.recordVerdict(job, command));
     long lineageId = history.getIdentity().conflict().lineageId();
-    if (verdict instanceof Verdict.Refuted && lineageId != 0) {
+    if ((command.verdict() instanceof Verdict.Refuted
+            || command.verdict() instanceof Verdict.Benign)
+        && lineageId != 0) {
       refutedLineages.put(lineageId, history.getId());
     }
   }
 
   void evictSignatures(JobTable jobs) {
-    while (histories.size() > MAX_SIGNATURES || totalClassCount > MAX_TOTAL_CLASSES) {
+    while (histories.size() > MAX_SIGNATURES
+        || totalClassCount > MAX_TOTAL_CLASSES
+        || keptBytes > MAX_KEPT_BYTES) {
       Optional<SignatureHistory> oldest =
           histories.values().stream()
               .filter(history -> jobs.listGroupJobs(history.getId()).isEmpty())
@@ -116,6 +133,7 @@ public final class SignatureTable {
 
   void removeSignature(SignatureHistory history) {
     histories.remove(history.getId());
+    keptBytes -= history.getKeptCandidates().countBytes();
     refutedLineages.remove(history.getIdentity().conflict().lineageId(), history.getId());
     totalClassCount -= history.countTestedClasses();
   }

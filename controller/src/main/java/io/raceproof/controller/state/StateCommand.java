@@ -6,6 +6,7 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.finding.Verdict;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the {@link ControllerState}. A command carries every clock reading that it needs, so
@@ -37,6 +39,7 @@ import java.util.Set;
   @JsonSubTypes.Type(value = StateCommand.MarkIncomplete.class, name = "mark_incomplete"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueCandidate.class, name = "enqueue_candidate"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueReruns.class, name = "enqueue_reruns"),
+  @JsonSubTypes.Type(value = StateCommand.EnqueueRetries.class, name = "enqueue_retries"),
   @JsonSubTypes.Type(value = StateCommand.CompleteJob.class, name = "complete_job"),
   @JsonSubTypes.Type(value = StateCommand.ConfirmJob.class, name = "confirm_job"),
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
@@ -83,17 +86,30 @@ public sealed interface StateCommand {
   record EnqueueCandidate(Witness witness, ConflictSummary conflict, BlobId candidate, Instant at)
       implements StateCommand {}
 
+  /** Queues the kept candidates of some signatures. */
+  record EnqueueRetries(List<String> signatureIds, Instant at) implements StateCommand {}
+
   record EnqueueReruns(List<String> reportIds, Instant at) implements StateCommand {}
 
   /**
    * Ends a job without a proof. {@code buildFingerprints} identifies the builds, by service, that
-   * produced {@code verdict}.
+   * produced {@code verdict}. Only version 1 has no {@code inputs}.
    */
-  record CompleteJob(long jobId, Verdict verdict, Map<String, Long> buildFingerprints, Instant at)
+  record CompleteJob(
+      long jobId,
+      Verdict verdict,
+      Map<String, Long> buildFingerprints,
+      @Nullable ReplayInputs inputs,
+      Instant at)
       implements StateCommand {}
 
-  /** Ends a job whose replay reproduced a harm. */
-  record ConfirmJob(long jobId, StoredProof proof, Map<String, Long> buildFingerprints, Instant at)
+  /** Ends a job whose replay reproduced a harm. Only version 1 has no {@code inputs}. */
+  record ConfirmJob(
+      long jobId,
+      StoredProof proof,
+      Map<String, Long> buildFingerprints,
+      @Nullable ReplayInputs inputs,
+      Instant at)
       implements StateCommand {}
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}

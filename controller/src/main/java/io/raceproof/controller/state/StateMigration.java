@@ -32,9 +32,10 @@ final class StateMigration {
       command.putPOJO(
           "proof",
           StoredProof.of(
-              blobs.storeBlob(CompressedJson.encodeValue(proof)),
-              null,
-              Json.MAPPER.treeToValue(proof, Proof.class)));
+                  blobs.storeBlob(CompressedJson.encodeValue(proof)),
+                  null,
+                  Json.MAPPER.treeToValue(proof, Proof.class))
+              .withoutEndpoints());
     }
     return Json.encodeValue(command);
   }

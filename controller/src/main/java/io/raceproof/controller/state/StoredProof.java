@@ -17,10 +17,20 @@ public record StoredProof(
     @Nullable BlobId minimizedCandidate,
     Diagnosis diagnosis,
     Evidence evidence,
-    List<String> services) {
-
+    List<String> services,
+    List<String> endpoints) {
   public static StoredProof of(BlobId id, @Nullable BlobId minimizedCandidate, Proof proof) {
     return new StoredProof(
-        id, minimizedCandidate, proof.diagnosis(), proof.evidence(), proof.listServices());
+        id,
+        minimizedCandidate,
+        proof.diagnosis(),
+        proof.evidence(),
+        proof.listServices(),
+        proof.listEndpoints());
+  }
+
+  /** Gives a version 1 command the effect that a version 1 snapshot shows. */
+  StoredProof withoutEndpoints() {
+    return new StoredProof(id, minimizedCandidate, diagnosis, evidence, services, List.of());
   }
 }

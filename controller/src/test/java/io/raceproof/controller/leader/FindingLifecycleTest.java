@@ -14,6 +14,7 @@ import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
@@ -21,6 +22,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,20 +38,51 @@ class FindingLifecycleTest {
   }
 
   @Test
-  void proofsThatShareARootCauseMergeTransitivelyAndKeepTheirIds() throws IOException {
-    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
-    leader.advanceSeconds(1);
+  void proofsAreOneReportOnlyIfAllShareARootCause() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a", "b"));
     leader.replayWitness(createAnomaly(2), createConfirmed("b", "c"));
-    List<String> ids = leader.listFindings().stream().map(Finding::id).toList();
-    assertThat(ids).hasSize(2);
+    String id = leader.getOnlyFinding().id();
 
-    leader.replayWitness(createAnomaly(3), createConfirmed("a", "c"));
-    leader.replayWitness(createAnomaly(4), createConfirmed("b"));
+    leader.replayWitness(createAnomaly(3), createConfirmed("a"));
+    leader.replayWitness(createAnomaly(4), createConfirmed("c"));
+    leader.replayWitness(createAnomaly(5), createConfirmed("a", "c"));
 
-    for (String id : ids) {
-      assertThat(leader.getService(FindingStore.class).getBundle(id).finding())
-          .isEqualTo(leader.getOnlyFinding());
+    assertThat(leader.listFindings())
+        .extracting(Finding::id)
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .contains(id);
+  }
+
+  @Test
+  void reportKeepsABundleForEachPairOfEndpointsAndHasTheHighestSeverity() throws IOException {
+    FindingStore store = leader.getService(FindingStore.class);
+    List<Witness> witnesses = List.of(createAnomaly(1), createAnomaly(2), createAnomaly(3));
+    leader.replayWitness(witnesses.get(0), Samples.createVariant(Severity.LOW, "cancel"));
+    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.replayWitness(witnesses.get(1), Samples.createVariant(Severity.HIGH, "charge"));
+    assertThat(store.listUnannouncedFindings()).hasSize(1);
+    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.replayWitness(witnesses.get(2), Samples.createVariant(Severity.HIGH, "refund"));
+    leader.replayWitness(createAnomaly(4), Samples.createVariant(Severity.HIGH, "refund"));
+
+    Finding report = leader.getOnlyFinding();
+    assertThat(report.severity()).isEqualTo(Severity.HIGH);
+    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(store.getBundle(report.id()).candidate().witness()).isEqualTo(witnesses.get(1));
+    List<Witness> exported = new ArrayList<>();
+    for (Finding variant : store.getFinding(report.id()).variants()) {
+      exported.add(store.getBundle(variant.id()).candidate().witness());
     }
+    assertThat(exported).isEqualTo(witnesses);
+
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(1);
+    for (int index = 0; index < witnesses.size(); index++) {
+      assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+      leader.completeJob(leader.leaseJob(), REFUTED);
+    }
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.finding.Actor;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Harm;
@@ -98,16 +99,31 @@ final class Samples {
   }
 
   static Verdict createConfirmed(Evidence evidence, String key, String... rootCauses) {
+    return createProof(evidence, Severity.HIGH, List.of(), key, rootCauses);
+  }
+
+  /** Returns a proof with a fixed root cause, in which two requests to {@code service} race. */
+  static Verdict createVariant(Severity severity, String service) {
+    return createProof(
+        Evidence.OBSERVED,
+        severity,
+        List.of(new Actor("A", service, "", 1, null), new Actor("B", service, "", 2, null)),
+        "order:7",
+        "lookup");
+  }
+
+  private static Verdict createProof(
+      Evidence evidence, Severity severity, List<Actor> actors, String key, String... rootCauses) {
     return new Verdict.Confirmed(
         new Proof(
             new Diagnosis(
                 Harm.LOST_UPDATE,
-                Severity.HIGH,
+                severity,
                 key + " lost an update",
                 List.of(key),
                 List.of(rootCauses)),
             evidence,
-            List.of(),
+            actors,
             List.of(),
             new Outcome("interleaved", List.of(), List.of(), List.of()),
             List.of(),

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
@@ -22,6 +23,7 @@ import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Instant;
@@ -41,6 +43,8 @@ final class TestLeader implements Consensus {
   final ControllerState state = new ControllerState(blobs);
   Instant now = Instant.parse("2027-01-08T00:00:00Z");
   Configuration configuration = Configuration.EMPTY;
+  long settingsFingerprint;
+  ConsultedReaders readers = ConsultedReaders.NONE;
   private LeaderServices services;
 
   TestLeader() {
@@ -71,7 +75,10 @@ final class TestLeader implements Consensus {
                 member,
                 1,
                 new NodeReport.Sandbox(
-                    "bubblewrap", 2, Map.of(Samples.SERVICE, buildFingerprint))));
+                    "bubblewrap",
+                    2,
+                    Map.of(Samples.SERVICE, buildFingerprint),
+                    settingsFingerprint)));
   }
 
   OfferDecision offerWitness(Witness witness) throws IOException {
@@ -93,7 +100,13 @@ final class TestLeader implements Consensus {
   }
 
   void completeJob(ReplayJob job, Verdict verdict) throws IOException {
-    getService(ReplayQueue.class).completeJob(WORKER, job.jobId(), verdict);
+    getService(ReplayQueue.class)
+        .completeJob(
+            WORKER,
+            job.jobId(),
+            verdict,
+            new ReplayInputs(
+                settingsFingerprint, job.decodeCandidate().getBuildDigests(), readers));
   }
 
   void replayWitness(Witness witness, Verdict verdict) throws IOException {

@@ -15,13 +15,6 @@ public interface ExampleSource {
    */
   record Example(ReaderSite site, long traceId, long keyHash, long startMicros) {}
 
-  /**
-   * New sites.
-   *
-   * @param cursor selects only later sites in the next call
-   */
-  record SitePage(List<ReaderSite> sites, long cursor) {}
-
   /** Returns the examples of the sites that use keys like one of {@code keys}. */
   List<Example> listExamples(List<Resource> keys) throws IOException;
 
@@ -30,7 +23,4 @@ public interface ExampleSource {
    * was replaced.
    */
   List<Trace> readTraces(long traceId) throws IOException;
-
-  /** Returns the sites that were added or improved since {@code cursor}, which is 0 at first. */
-  SitePage listSites(long cursor) throws IOException;
 }

@@ -21,6 +21,12 @@ public interface FindingStore {
   /** Deletes a finding with its traces and proofs. Throws as {@link #getFinding} does. */
   void deleteFinding(String id) throws IOException;
 
+  /**
+   * Queues the kept candidates or the bundles of a finding. Throws {@link IllegalArgumentException}
+   * if it has none.
+   */
+  void retryFinding(String id) throws IOException;
+
   /** Returns the confirmed findings that {@link #markAnnounced} has not been called for. */
   List<Finding> listUnannouncedFindings() throws IOException;
 

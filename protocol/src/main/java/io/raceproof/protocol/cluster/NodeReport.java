@@ -13,6 +13,11 @@ public record NodeReport(Member member, long pid, @Nullable Sandbox sandbox) {
    * The state of a sandbox worker.
    *
    * @param buildFingerprints for each catalog service, a value that changes with its build
+   * @param settingsFingerprint changes with the declarations, and with the catalog's other settings
    */
-  public record Sandbox(String isolation, int slotCount, Map<String, Long> buildFingerprints) {}
+  public record Sandbox(
+      String isolation,
+      int slotCount,
+      Map<String, Long> buildFingerprints,
+      long settingsFingerprint) {}
 }

@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param compressedCandidate see {@link PackedCandidate#compressed}
  * @param bundle if not null, the job reruns this bundle on the catalog's current builds
+ * @param deployedDigests for a kept candidate, the builds that production now runs, by service
  */
-public record ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
+public record ReplayJob(
+    long jobId,
+    Bytes compressedCandidate,
+    @Nullable Bundle bundle,
+    Map<String, String> deployedDigests) {
+  public ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
+    this(jobId, compressedCandidate, bundle, Map.of());
+  }
+
   public Candidate decodeCandidate() {
-    return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class);
+    return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class)
+        .withBuildDigests(deployedDigests);
   }
 }

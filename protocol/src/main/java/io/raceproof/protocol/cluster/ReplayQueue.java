@@ -17,5 +17,6 @@ public interface ReplayQueue {
 
   void renewLease(String workerId, long jobId) throws IOException;
 
-  void completeJob(String workerId, long jobId, Verdict verdict) throws IOException;
+  void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
+      throws IOException;
 }

@@ -32,4 +32,8 @@ public record Event(
   public Event withAccesses(List<Access> replacement) {
     return new Event(kind, origin, site, position, task, operation, replacement, messages);
   }
+
+  public Event withOrigin(Origin replacement) {
+    return new Event(kind, replacement, site, position, task, operation, accesses, messages);
+  }
 }

@@ -1,7 +1,11 @@
 package io.raceproof.protocol.finding;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One root cause, or one signature that has no proof: an element of {@code findings --json}. */
@@ -41,6 +45,60 @@ public record Finding(
         occurrenceCount,
         firstSeenAt,
         confirmedAt);
+  }
+
+  public Finding withId(String newId) {
+    return new Finding(
+        newId,
+        state,
+        reason,
+        harm,
+        severity,
+        evidence,
+        summary,
+        resources,
+        services,
+        owners,
+        occurrenceCount,
+        firstSeenAt,
+        confirmedAt);
+  }
+
+  /**
+   * Returns this finding with the resources, services, owners and occurrences of all {@code
+   * members}, which include it.
+   */
+  public Finding withTotalsOf(List<Finding> members) {
+    return new Finding(
+        id,
+        state,
+        reason,
+        harm,
+        severity,
+        evidence,
+        summary,
+        mergeLists(members, Finding::resources),
+        mergeLists(members, Finding::services),
+        mergeLists(members, Finding::owners),
+        members.stream().mapToLong(Finding::occurrenceCount).sum(),
+        members.stream()
+            .map(Finding::firstSeenAt)
+            .min(Comparator.naturalOrder())
+            .orElse(firstSeenAt),
+        members.stream()
+            .filter(member -> member.state == state)
+            .map(Finding::confirmedAt)
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(null));
+  }
+
+  private List<String> mergeLists(List<Finding> members, Function<Finding, List<String>> toList) {
+    return Stream.concat(Stream.of(this), members.stream())
+        .map(toList)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   public Finding withOwners(List<String> newOwners) {

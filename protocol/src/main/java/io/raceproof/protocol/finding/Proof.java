@@ -6,6 +6,7 @@ import io.raceproof.protocol.witness.ReaderExamples;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +46,24 @@ public record Proof(
         stubbedCalls,
         events,
         examples);
+  }
+
+  /** Returns the actors' distinct endpoints, each after its service, in alphabetical order. */
+  public List<String> listEndpoints() {
+    return IntStream.range(0, actors.size())
+        .mapToObj(
+            index -> {
+              String service = actors.get(index).service();
+              return schedule.stream()
+                  .filter(
+                      step -> step.actorIndex() == index && step.site().service().equals(service))
+                  .map(step -> service + " " + step.site().endpoint())
+                  .findFirst()
+                  .orElse(service);
+            })
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns the services that ran, starting with those whose steps are part of the harm. */

@@ -2,11 +2,15 @@ package io.raceproof.protocol.witness;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,46 @@ public record Candidate(
                 event -> event.position().traceId(), LinkedHashMap::new, Collectors.toList()))
         .forEach((traceId, part) -> allTraces.add(new Trace(traceId, part)));
     return withTraces(allTraces);
+  }
+
+  public Map<String, String> getBuildDigests() {
+    Map<String, String> digests = new TreeMap<>();
+    traces.forEach(
+        trace ->
+            trace
+                .events()
+                .forEach(
+                    event -> digests.put(event.origin().service(), event.origin().buildDigest())));
+    return digests;
+  }
+
+  /**
+   * Returns a copy that is replayed on the builds in {@code digests}, by service, instead of the
+   * recorded ones.
+   */
+  public Candidate withBuildDigests(Map<String, String> digests) {
+    UnaryOperator<Event> replaceBuild =
+        event -> {
+          Origin origin = event.origin();
+          return event.withOrigin(
+              new Origin(
+                  origin.emitterId(),
+                  origin.service(),
+                  origin.instanceId(),
+                  digests.getOrDefault(origin.service(), origin.buildDigest())));
+        };
+    return digests.isEmpty()
+        ? this
+        : new Candidate(
+            witness,
+            traces.stream()
+                .map(
+                    trace ->
+                        new Trace(
+                            trace.traceId(), trace.events().stream().map(replaceBuild).toList()))
+                .toList(),
+            missingEvidence,
+            patternUsages);
   }
 
   public Optional<Trace> findTrace(long traceId) {

@@ -1,6 +1,7 @@
 package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
@@ -26,6 +27,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ public final class SandboxWorker implements AutoCloseable {
   private final ReplayQueue queue;
   private final CollectorDirectory collectors;
   private final Supplier<Configuration> configuration;
+  private final LongSupplier settingsFingerprint;
   private final Isolation isolation;
   private final ArchiveCache archives;
   private final List<Sandbox> slots;
@@ -75,6 +78,7 @@ public final class SandboxWorker implements AutoCloseable {
       ReplayQueue queue,
       CollectorDirectory collectors,
       Supplier<Configuration> configuration,
+      LongSupplier settingsFingerprint,
       SandboxOptions options,
       Path dataDirectory)
       throws IOException {
@@ -82,6 +86,7 @@ public final class SandboxWorker implements AutoCloseable {
     this.queue = queue;
     this.collectors = collectors;
     this.configuration = configuration;
+    this.settingsFingerprint = settingsFingerprint;
     isolation = options.isolation();
     archives =
         new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
@@ -166,6 +171,7 @@ public final class SandboxWorker implements AutoCloseable {
   private void runJob(ReplayJob job, Candidate candidate, Sandbox slot)
       throws InterruptedException {
     try {
+      long settings = settingsFingerprint.getAsLong();
       CollectorReaders readers = new CollectorReaders(collectors, threads);
       Verdict verdict =
           job.bundle() == null
@@ -182,7 +188,12 @@ public final class SandboxWorker implements AutoCloseable {
               : slot.rerunBundle(job.bundle(), configuration.get());
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
-          queue.completeJob(workerId, job.jobId(), verdict);
+          queue.completeJob(
+              workerId,
+              job.jobId(),
+              verdict,
+              new ReplayInputs(
+                  settings, candidate.getBuildDigests(), readers.getConsultedReaders()));
           completedJobCount.incrementAndGet();
           if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
             provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));

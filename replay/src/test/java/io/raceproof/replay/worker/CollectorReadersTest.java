@@ -114,10 +114,5 @@ class CollectorReadersTest {
       }
       return List.of(new Trace(traceId, List.of()));
     }
-
-    @Override
-    public SitePage listSites(long cursor) {
-      return new SitePage(List.of(), 0);
-    }
   }
 }

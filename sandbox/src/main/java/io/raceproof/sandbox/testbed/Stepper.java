@@ -38,7 +38,6 @@ final class Stepper {
   private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
   private static final Duration MAX_PAUSE_IN_JOB = Duration.ofMinutes(1);
   private static final int MAX_DRAIN_ROUNDS = 200;
-  private static final Consumer<RoutedCall> FAIL_CALL = call -> call.fail(Completion.FAILED);
 
   private final QuiescenceDetector detector = new QuiescenceDetector();
   private final ProcessPool pool;
@@ -161,7 +160,7 @@ final class Stepper {
             readyProcesses.contains(wait.process())
                 && (wait.getKind() == Wait.Kind.COMMAND
                     || (isLoopSleep(wait, MAX_PAUSE_IN_JOB) && wait.getTraceId() != 0)),
-        FAIL_CALL);
+        Stepper::failCall);
     parkingProcesses = List.of();
   }
 
@@ -178,7 +177,7 @@ final class Stepper {
     Predicate<Wait> isInRun =
         wait -> wait.getKind() == Wait.Kind.DELIVERY || run.containsTrace(wait.getTraceId());
     try {
-      drainWaits(isInRun, FAIL_CALL);
+      drainWaits(isInRun, Stepper::failCall);
     } catch (SandboxException e) {
       SandboxLog.printLine("host", e);
       return Set.copyOf(pool.listAssignedProcesses());
@@ -204,6 +203,10 @@ final class Stepper {
             released.forEach(this::endWait);
           });
     }
+  }
+
+  private static void failCall(RoutedCall call) {
+    call.fail(Completion.FAILED);
   }
 
   /** The handler of a leftover broadcast would belong to no run, and would block its subscriber. */

@@ -37,6 +37,13 @@ final class FindingRoutes {
     routes.get("/api/v1/findings/{id}", this::sendReport, Permission.READ);
     routes.delete("/api/v1/findings/{id}", this::deleteFinding, Permission.ADMINISTER);
     routes.get("/api/v1/findings/{id}/bundle", this::sendBundle, Permission.READ);
+    routes.post(
+        "/api/v1/findings/{id}/retry",
+        context -> {
+          findings.retryFinding(context.pathParam("id"));
+          context.status(204);
+        },
+        Permission.ADMINISTER);
     routes.get(
         "/",
         context -> {

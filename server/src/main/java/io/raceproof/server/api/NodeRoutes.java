@@ -76,13 +76,6 @@ final class NodeRoutes {
                 context,
                 getExamples().readTraces(Json.decodeValue(context.bodyAsBytes(), Long.class))),
         Permission.PEER);
-    routes.post(
-        ExampleClient.SITES_PATH,
-        context ->
-            ApiServer.sendJson(
-                context,
-                getExamples().listSites(Json.decodeValue(context.bodyAsBytes(), Long.class))),
-        Permission.PEER);
   }
 
   private ExampleSource getExamples() throws IOException {

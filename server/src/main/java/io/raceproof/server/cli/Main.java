@@ -42,6 +42,7 @@ public final class Main {
           ExportCommand.class,
           InspectCommand.class,
           DeleteCommand.class,
+          RetryCommand.class,
           ReplayCommand.class,
           EmittersCommand.class,
           NodesCommand.class,

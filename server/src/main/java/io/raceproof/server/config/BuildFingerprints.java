@@ -1,7 +1,9 @@
 package io.raceproof.server.config;
 
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.sandbox.testbed.CatalogPaths;
 import java.io.File;
 import java.io.IOException;
@@ -48,6 +50,32 @@ public final class BuildFingerprints {
         (name, entry) ->
             hashEntry(entry, treeHashes).ifPresent(hash -> fingerprints.put(name, hash)));
     return fingerprints;
+  }
+
+  /**
+   * Hashes the declarations, the schema files, and the settings of entries that no build
+   * fingerprint covers.
+   */
+  public long hashSettings(Configuration configuration) {
+    long hash = Hashing.hashBytes(Json.encodeValue(configuration.declarations()));
+    for (Map.Entry<String, ServiceEntry> service : configuration.services().entrySet()) {
+      ServiceEntry entry = service.getValue();
+      hash +=
+          Hashing.hashText(
+              service.getKey()
+                  + entry.port()
+                  + entry.startupTimeout()
+                  + entry.credentials()
+                  + entry.databases());
+      for (String schema : entry.databases().values()) {
+        try (Stream<Path> files = Files.walk(Path.of(entry.workingDirectory()).resolve(schema))) {
+          hash += files.filter(Files::isRegularFile).mapToLong(this::hashFile).sum();
+        } catch (IOException | UncheckedIOException | InvalidPathException unreadable) {
+          // The hash changes once the schema is readable.
+        }
+      }
+    }
+    return hash;
   }
 
   static long hashMetadata(Path path) {

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
@@ -37,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeOptions options;
@@ -173,6 +176,16 @@ public final class Node implements AutoCloseable {
             control.createProxy(CandidateSink.class, Duration.ZERO));
     components.push(started);
     collector = started;
+    ReaderRegistry readers = control.createProxy(ReaderRegistry.class, Duration.ZERO);
+    AtomicLong cursor = new AtomicLong();
+    components.push(
+        PeriodicTask.start(
+            "reader-report",
+            READER_REPORT_INTERVAL,
+            () ->
+                cursor.set(
+                    readers.reportReaderSites(
+                        options.member().id(), started.getExamples().listSites(cursor.get())))));
   }
 
   private boolean isCollectorReady() {
@@ -195,6 +208,7 @@ public final class Node implements AutoCloseable {
             control.createProxy(ReplayQueue.class, Duration.ZERO),
             new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO)),
             configuration::getConfiguration,
+            reporter::getSettingsFingerprint,
             sandbox,
             options.dataDirectory());
     components.push(worker);

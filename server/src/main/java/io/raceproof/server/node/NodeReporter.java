@@ -23,6 +23,7 @@ final class NodeReporter {
   private final ConfigurationSource configuration;
   private final BuildFingerprints builds = new BuildFingerprints();
   private volatile Map<String, Long> fingerprints = Map.of();
+  private volatile long settingsFingerprint;
   private volatile long readyUntilNanos = System.nanoTime();
 
   NodeReporter(NodeOptions options, NodeRegistry registry, ConfigurationSource configuration) {
@@ -36,7 +37,13 @@ final class NodeReporter {
     return readyUntilNanos - System.nanoTime() > 0;
   }
 
+  /** May lag behind the configuration, which at worst repeats a replay. */
+  long getSettingsFingerprint() {
+    return settingsFingerprint;
+  }
+
   void refreshFingerprints() {
+    settingsFingerprint = builds.hashSettings(configuration.getConfiguration());
     fingerprints = builds.computeFingerprints(configuration.getConfiguration().services());
   }
 
@@ -49,7 +56,10 @@ final class NodeReporter {
             sandbox == null
                 ? null
                 : new NodeReport.Sandbox(
-                    Json.formatEnum(sandbox.isolation()), sandbox.slotCount(), fingerprints)));
+                    Json.formatEnum(sandbox.isolation()),
+                    sandbox.slotCount(),
+                    fingerprints,
+                    settingsFingerprint)));
     readyUntilNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
   }
 }

@@ -37,14 +37,28 @@ public final class FindingReport {
   public static Document createDocument(FindingDetail detail) {
     Finding finding = detail.finding();
     Proof proof = detail.proof();
-    if (proof == null) {
-      return new Document(
-          finding.summary(),
-          List.of(
-              new Paragraph("This is a candidate, not a report: no replay has reproduced a harm."),
-              describeFacts(finding)));
-    }
     List<Block> blocks = new ArrayList<>(List.of(describeFacts(finding)));
+    if (!detail.variants().isEmpty()) {
+      blocks.add(
+          new Heading(
+              proof == null ? "Candidates with this question" : "Harms with this root cause"));
+      blocks.add(
+          Table.of(
+              List.of("Id", "State", "Severity", "Services", "Summary"),
+              detail.variants(),
+              variant ->
+                  List.of(
+                      variant.id(),
+                      variant.state(),
+                      Labels.formatName(variant.severity()),
+                      variant.services(),
+                      variant.summary())));
+    }
+    if (proof == null) {
+      blocks.add(
+          0, new Paragraph("This is a candidate, not a report: no replay has reproduced a harm."));
+      return new Document(finding.summary(), blocks);
+    }
     blocks.addAll(describeReproduction(proof));
     blocks.addAll(
         List.of(

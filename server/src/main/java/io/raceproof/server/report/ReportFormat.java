@@ -37,6 +37,7 @@ public enum ReportFormat {
   /** The fields of an element of {@code findings --json}, followed by the proof. */
   private static String renderJson(FindingDetail detail) {
     ObjectNode report = Json.MAPPER.valueToTree(detail.finding());
+    report.set("variants", Json.MAPPER.valueToTree(detail.variants()));
     Proof proof = detail.proof();
     report.set("proof", Json.MAPPER.valueToTree(proof));
     if (proof != null) {

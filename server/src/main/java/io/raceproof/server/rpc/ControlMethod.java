@@ -8,6 +8,7 @@ import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.json.Json;
@@ -38,6 +39,7 @@ public record ControlMethod(Method method) {
               EmitterRoster.class,
               FindingStore.class,
               NodeRegistry.class,
+              ReaderRegistry.class,
               ReplayQueue.class,
               StatusSource.class)
           .flatMap(type -> Stream.of(type.getMethods()))

@@ -13,7 +13,7 @@ import java.util.NoSuchElementException;
 public record ExampleClient(NodeClient client, String url) implements ExampleSource {
   public static final String EXAMPLES_PATH = "/internal/examples";
   public static final String TRACES_PATH = EXAMPLES_PATH + "/traces";
-  public static final String SITES_PATH = EXAMPLES_PATH + "/sites";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   @Override
@@ -24,11 +24,6 @@ public record ExampleClient(NodeClient client, String url) implements ExampleSou
   @Override
   public List<Trace> readTraces(long traceId) throws IOException {
     return List.of(sendRequest(TRACES_PATH, traceId, Trace[].class));
-  }
-
-  @Override
-  public SitePage listSites(long cursor) throws IOException {
-    return sendRequest(SITES_PATH, cursor, SitePage.class);
   }
 
   private <T> T sendRequest(String path, Object body, Class<T> replyType) throws IOException {

@@ -1,6 +1,8 @@
 package io.raceproof.server.ui;
 
 import static j2html.TagCreator.a;
+import static j2html.TagCreator.each;
+import static j2html.TagCreator.nav;
 import static j2html.TagCreator.text;
 
 import io.raceproof.protocol.finding.FindingDetail;
@@ -22,6 +24,16 @@ public final class FindingDetailPage {
     return PageLayout.renderPage(
         detail.finding().summary(),
         download,
+        detail.variants().isEmpty()
+            ? text("")
+            : nav(each(
+                    detail.variants(),
+                    variant ->
+                        a(variant.id())
+                            .withHref("/findings/" + variant.id())
+                            .withTitle(variant.summary())
+                            .withCondClass(variant.id().equals(detail.finding().id()), "selected")))
+                .withClass("tabs"),
         HtmlRenderer.renderContent(FindingReport.createDocument(detail)));
   }
 }

@@ -2,6 +2,7 @@ package io.raceproof.server.testing;
 
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.server.rpc.ControlClient;
@@ -34,6 +35,6 @@ public final class FindingSeeder {
   public void addVerdict(String key, Verdict verdict) throws IOException {
     sink.submitCandidate(
         PackedCandidate.of(SampleReports.createCandidate(signatures.incrementAndGet(), key)));
-    queue.completeJob("test", queue.leaseJob("test", Set.of()).jobId(), verdict);
+    queue.completeJob("test", queue.leaseJob("test", Set.of()).jobId(), verdict, ReplayInputs.NONE);
   }
 }

@@ -1,0 +1,138 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.state.KeptCandidate;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.ReaderRegistry;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.witness.ConsultedReaders;
+import io.raceproof.protocol.witness.ReaderSite;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Replays a kept candidate again once a declaration, a catalog entry or a reader that its verdict
+ * rests on has changed.
+ */
+final class RetryService implements ReaderRegistry {
+  /** Leaves sandboxes for new races when a change affects many findings. */
+  private static final int MAX_QUEUED_RETRIES = 16;
+
+  private static final int MAX_SITE_COUNT = 1 << 19;
+
+  private final StateAccess access;
+  private final NodeService nodes;
+
+  // Guarded by this object, so that matching sites does not hold the state's lock.
+  private final Map<String, Long> cursorsByCollector = new HashMap<>();
+  private final Set<ReaderSite> knownSites = new HashSet<>();
+  private final List<ReaderSite> sites = new ArrayList<>();
+
+  /**
+   * How many of {@link #sites} each kept candidate has been compared with. A site causes at most
+   * one retry of it.
+   */
+  private Map<BlobId, Integer> comparedCounts = new HashMap<>();
+
+  RetryService(StateAccess access, NodeService nodes) {
+    this.access = access;
+    this.nodes = nodes;
+  }
+
+  @Override
+  public synchronized long reportReaderSites(String collectorId, SitePage page) {
+    if (sites.size() > MAX_SITE_COUNT) {
+      // The collectors then report only the sites that they still hold.
+      sites.clear();
+      knownSites.clear();
+      cursorsByCollector.clear();
+      comparedCounts.clear();
+    }
+    if (page.fromCursor() == 0
+        || page.fromCursor() == cursorsByCollector.getOrDefault(collectorId, 0L)) {
+      for (ReaderSite site : page.sites()) {
+        if (knownSites.add(site)) {
+          sites.add(site);
+        }
+      }
+      cursorsByCollector.put(collectorId, page.cursor());
+    }
+    return cursorsByCollector.getOrDefault(collectorId, 0L);
+  }
+
+  void enqueueRetries() throws IOException {
+    List<KeptCandidate> idle = new ArrayList<>();
+    List<KeptCandidate> queued = new ArrayList<>();
+    access.forEachLocked(
+        access.callLocked(state -> List.copyOf(state.getSignatures().listHistories())),
+        (state, history) -> {
+          for (KeptCandidate kept : history.listKeptCandidates()) {
+            (state.getJobs().listGroupJobs(history.getId()).stream()
+                        .anyMatch(state.getSignatures()::isRetry)
+                    ? queued
+                    : idle)
+                .add(kept);
+          }
+        });
+    if (idle.isEmpty()) {
+      return;
+    }
+    Map<String, String> deployed =
+        access.callLocked(state -> state.getRoster().getDeployedDigests());
+    List<String> signatureIds = selectOutdated(idle, queued, deployed);
+    if (!signatureIds.isEmpty()) {
+      access.commitCommand(new StateCommand.EnqueueRetries(signatureIds, access.getTime()));
+    }
+  }
+
+  private synchronized List<String> selectOutdated(
+      List<KeptCandidate> idle, List<KeptCandidate> queued, Map<String, String> deployedDigests) {
+    Map<String, Long> builds = nodes.getAgreedFingerprints();
+    List<Long> settings =
+        nodes.listSandboxes().stream()
+            .map(NodeReport.Sandbox::settingsFingerprint)
+            .distinct()
+            .toList();
+    Map<BlobId, Integer> previousCounts = comparedCounts;
+    comparedCounts = new HashMap<>();
+    Stream.concat(idle.stream(), queued.stream())
+        .map(kept -> kept.job().candidate())
+        .forEach(id -> comparedCounts.put(id, previousCounts.getOrDefault(id, 0)));
+    Set<String> signatureIds = new LinkedHashSet<>();
+    for (KeptCandidate kept : idle) {
+      if (queued.size() + signatureIds.size() >= MAX_QUEUED_RETRIES) {
+        break;
+      }
+      List<ReaderSite> newSites =
+          sites.subList(previousCounts.getOrDefault(kept.job().candidate(), 0), sites.size());
+      comparedCounts.put(kept.job().candidate(), sites.size());
+      ConsultedReaders readers = kept.inputs().readers();
+      if (kept.stage() == KeptCandidate.Stage.RETRY_DUE
+          || (settings.size() == 1 && settings.get(0) != kept.inputs().settingsFingerprint())
+          || (kept.state() == FindingState.INCONCLUSIVE
+              && kept.inputs().buildDigests().keySet().stream()
+                  .anyMatch(
+                      service ->
+                          differs(builds, kept.buildFingerprints(), service)
+                              || differs(deployedDigests, kept.inputs().buildDigests(), service)))
+          || (!readers.keys().isEmpty() && newSites.stream().anyMatch(readers::lacksSite))) {
+        signatureIds.add(kept.job().groupId());
+      }
+    }
+    return List.copyOf(signatureIds);
+  }
+
+  private static <T> boolean differs(Map<String, T> current, Map<String, T> used, String service) {
+    return current.containsKey(service)
+        && used.containsKey(service)
+        && !current.get(service).equals(used.get(service));
+  }
+}

@@ -1,0 +1,36 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.cluster.ReplayInputs;
+import io.raceproof.protocol.finding.FindingState;
+import java.util.Map;
+
+/**
+ * A candidate whose verdict may change with its inputs. It is replayed again without waiting for
+ * the race to recur.
+ *
+ * @param state {@code INCONCLUSIVE}, {@code BENIGN}, or {@code CONFIRMED} for a harm of low
+ *     severity
+ * @param remedy empty unless {@code state} is {@code INCONCLUSIVE}
+ */
+public record KeptCandidate(
+    Job job,
+    FindingState state,
+    String reason,
+    String remedy,
+    Map<String, Long> buildFingerprints,
+    ReplayInputs inputs,
+    Stage stage) {
+  /**
+   * An inconclusive anomaly is retried once when another of its class is decided, in case its
+   * failure was transient.
+   */
+  public enum Stage {
+    FIRST_VERDICT,
+    RETRY_DUE,
+    RETRIED
+  }
+
+  KeptCandidate withStage(Stage replacement) {
+    return new KeptCandidate(job, state, reason, remedy, buildFingerprints, inputs, replacement);
+  }
+}

@@ -1,0 +1,74 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** One signature's kept candidates: at most one per class, the strongest anomalies first. */
+@Stored
+final class KeptCandidates {
+  private static final int MAX_COUNT = 3;
+
+  private final List<KeptCandidate> candidates = new ArrayList<>();
+
+  List<KeptCandidate> listAll() {
+    return List.copyOf(candidates);
+  }
+
+  Optional<KeptCandidate> findFirst(FindingState state) {
+    return candidates.stream().filter(kept -> kept.state() == state).findFirst();
+  }
+
+  boolean containsWitness(Witness witness) {
+    return candidates.stream().anyMatch(kept -> kept.job().witness().equals(witness));
+  }
+
+  long countBytes() {
+    return candidates.stream().mapToLong(kept -> kept.job().candidate().byteCount()).sum();
+  }
+
+  void addCandidate(KeptCandidate added) {
+    boolean retried = containsWitness(added.job().witness());
+    candidates.removeIf(
+        kept ->
+            kept.job().witness().equals(added.job().witness())
+                || (isSameClass(kept, added.job()) && kept.state() != FindingState.CONFIRMED));
+    candidates.add(0, retried ? added.withStage(KeptCandidate.Stage.RETRIED) : added);
+    candidates.sort(
+        Comparator.comparing((KeptCandidate kept) -> kept.state() != FindingState.CONFIRMED)
+            .thenComparing(kept -> kept.job().witness().anomaly()));
+    candidates.subList(Math.min(MAX_COUNT, candidates.size()), candidates.size()).clear();
+  }
+
+  /** A refutation holds for its own witness, so it leaves the other anomalies of its class. */
+  void recordRefutation(Job job) {
+    candidates.removeIf(
+        kept ->
+            kept.job().witness().equals(job.witness())
+                || (isUndecidedIn(kept, job) && !job.witnessClass().isAnomalous()));
+    candidates.replaceAll(
+        kept ->
+            isUndecidedIn(kept, job) && kept.stage() == KeptCandidate.Stage.FIRST_VERDICT
+                ? kept.withStage(KeptCandidate.Stage.RETRY_DUE)
+                : kept);
+  }
+
+  void removeWitness(Witness witness) {
+    candidates.removeIf(kept -> kept.job().witness().equals(witness));
+  }
+
+  void clear() {
+    candidates.clear();
+  }
+
+  private static boolean isUndecidedIn(KeptCandidate kept, Job job) {
+    return kept.state() == FindingState.INCONCLUSIVE && isSameClass(kept, job);
+  }
+
+  private static boolean isSameClass(KeptCandidate kept, Job job) {
+    return kept.job().witnessClass().equals(job.witnessClass());
+  }
+}
