@@ -16,6 +16,7 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.sandbox.testbed.SandboxLog;
 import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.BrokerDriver;
 import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -44,6 +45,7 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
       return Optional.empty();
     }
     return StoreDrivers.findDriver(roots.get(0).operation().protocol())
+        .map(BrokerDriver.class::cast)
         .flatMap(driver -> driver.moveBehind(roots.get(1).operation(), roots.get(0).operation()))
         .filter(moved -> sharesQueueNow(planner.planTracesOf(publishes), publishes))
         .map(

@@ -122,7 +122,7 @@ final class Broadcasts {
 
   private void repeatMessage(PendingMessage message) throws IOException {
     repeated.add(message);
-    context.stores().getStore(message.entry().operation()).repeatBroadcast(message.entry());
+    context.stores().getBroker(message.entry().operation()).repeatBroadcast(message.entry());
     context.testbed().awaitQuiescence();
   }
 

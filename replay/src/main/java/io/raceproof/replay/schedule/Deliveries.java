@@ -9,9 +9,8 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
-import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.PrivateBroker;
 import io.raceproof.stores.api.QueuedMessage;
-import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -122,15 +121,11 @@ final class Deliveries {
   private static boolean reachesConsumer(Event publish, Event entry) {
     return Events.isDelivery(entry)
         && entry.operation().protocol() == publish.operation().protocol()
-        && getDriver(publish).reachesConsumer(publish, entry);
+        && StoreDrivers.getBrokerDriver(publish).reachesConsumer(publish, entry);
   }
 
   private static boolean rewindsQueue(@Nullable Event publish) {
-    return publish != null && getDriver(publish).rewindsQueue(publish);
-  }
-
-  private static StoreDriver getDriver(Event event) {
-    return StoreDrivers.findDriver(event.operation().protocol()).orElseThrow();
+    return publish != null && StoreDrivers.getBrokerDriver(publish).rewindsQueue(publish);
   }
 
   boolean hasStarted(Event entry) {
@@ -172,7 +167,8 @@ final class Deliveries {
               .filter(poll -> poll.event().origin().equals(message.entry().origin()))
               .toList();
       Gate.Poll poll = findPoll(polls, message);
-      Optional<String> jobName = getDriver(message.entry()).findConsumerJob(message.entry());
+      Optional<String> jobName =
+          StoreDrivers.getBrokerDriver(message.entry()).findConsumerJob(message.entry());
       if (poll != null) {
         moves.add(new Move(message.actor(), ready, () -> deliverMessage(poll, message)));
       } else if (jobName.isPresent()) {
@@ -222,7 +218,7 @@ final class Deliveries {
       return false;
     }
     Operation operation = poll.event().operation();
-    PrivateStore store = context.stores().getStore(operation);
+    PrivateBroker store = context.stores().getBroker(operation);
     return !store.hasMessage(operation, getConsumerId(poll))
         && pending.stream().noneMatch(message -> store.canReceive(operation, message.entry()));
   }
@@ -260,7 +256,7 @@ final class Deliveries {
       throws IOException {
     for (Gate.Poll poll : polls) {
       Operation operation = poll.event().operation();
-      PrivateStore store = context.stores().getStore(operation);
+      PrivateBroker store = context.stores().getBroker(operation);
       if (operation.protocol() == message.entry().operation().protocol()
           && store.canDeliver(operation, getConsumerId(poll), message.toMessage())) {
         return poll;
@@ -298,7 +294,7 @@ final class Deliveries {
 
   private void releasePoll(Gate.Poll poll, @Nullable QueuedMessage message) throws IOException {
     Operation operation = poll.event().operation();
-    PrivateStore store = context.stores().getStore(operation);
+    PrivateBroker store = context.stores().getBroker(operation);
     if (message == null) {
       store.preparePoll(operation, getConsumerId(poll), null);
     } else {

@@ -59,7 +59,7 @@ record Footprint(int actor, String stepKey, boolean call, List<Access> accesses)
 
   private static List<Access> listAccesses(Event operation, List<Event> runEvents) {
     List<Access> accesses = new ArrayList<>(operation.accesses());
-    StoreDrivers.findDriver(operation.operation().protocol())
+    StoreDrivers.findStoreDriver(operation.operation().protocol())
         .ifPresent(driver -> accesses.addAll(driver.listLatentAccesses(operation, runEvents)));
     // The order in which actors take a library's lock decides that of their other operations on it.
     accesses.removeIf(access -> access.resource().isLock() && access.type() != AccessType.CLAIM);

@@ -117,7 +117,7 @@ final class MoveFinder {
             log.isDeferred(event) ? Move.Readiness.DEFERRED : Move.Readiness.READY;
         boolean futile =
             (log.isSpinning(event) && !timeouts.isAbandonedLockAttempt(event))
-                || !context.stores().getStore(event.operation()).canProceed(event.operation());
+                || !context.stores().canProceed(event.operation());
         moves.add(
             new Move(
                 log.findActor(event),
@@ -207,7 +207,7 @@ final class MoveFinder {
     Event command = gate.event();
     Optional<Event> recorded = context.counterparts().findRecorded(log.peekKey(command));
     if (schedule.mode() == Schedule.Mode.FIDELITY && recorded.isPresent()) {
-      context.stores().getStore(recorded.get().operation()).restoreObservedValues(recorded.get());
+      context.stores().restoreObservedValues(recorded.get());
     }
     timeouts.fireExpiriesBefore(command);
     log.addRelease(command, RunStep.Execution.LIVE);

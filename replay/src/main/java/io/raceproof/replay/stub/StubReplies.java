@@ -77,7 +77,7 @@ public final class StubReplies {
                     event.accesses().stream()
                         .filter(Access::isUnitIncrement)
                         .map(access -> Long.toString(access.after().number())),
-                    StoreDrivers.findDriver(event.operation().protocol()).stream()
+                    StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
                         .flatMap(driver -> driver.listAllocatedIds(event).stream())))
         .collect(Collectors.toSet());
   }

@@ -64,7 +64,7 @@ public final class Router {
 
   /** Passes {@code pending} to a private store that has no network server. */
   public @Nullable Operation executeOperation(Operation pending) throws IOException {
-    return stores.getStore(pending).executeOperation(pending);
+    return stores.getServer(pending).executeOperation(pending);
   }
 
   public InetAddress resolveName(String hostName) throws UnknownHostException {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * empty, and messages that one consumer handled in production go to one consumer. Thread-safe:
  * subclasses synchronize on {@code this}.
  */
-public abstract class InMemoryBroker implements PrivateStore, Seed {
+public abstract class InMemoryBroker implements PrivateBroker, Seed {
   private final Map<Resource, List<StoredValue.Element>> published = new HashMap<>();
   private final Map<Long, Long> consumersByRecordedId = new HashMap<>();
   private final Map<Long, Operation> preparedDeliveries = new HashMap<>();
@@ -44,9 +44,6 @@ public abstract class InMemoryBroker implements PrivateStore, Seed {
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
     return List.of();
   }
-
-  @Override
-  public void restoreObservedValues(Event recordedCommand) {}
 
   /** Returns everything that the run has published, consumed or not. */
   @Override

@@ -14,7 +14,7 @@ import java.util.Set;
 final class ServerTable {
   private final StoreEnvironment environment;
   private final Map<ServerKey, ServerKey> parents = new HashMap<>();
-  private final Map<ServerKey, PrivateStore> serversByRoot = new LinkedHashMap<>();
+  private final Map<ServerKey, PrivateServer> serversByRoot = new LinkedHashMap<>();
   private final Set<ServerKey> connectedRoots = new HashSet<>();
   private boolean connectionsLost;
 
@@ -27,16 +27,16 @@ final class ServerTable {
     return parent == null ? address : findRoot(parent);
   }
 
-  Map<ServerKey, PrivateStore> getServersByRoot() {
+  Map<ServerKey, PrivateServer> getServersByRoot() {
     return new LinkedHashMap<>(serversByRoot);
   }
 
   /** Starts the server of {@code address} unless it is running. */
-  PrivateStore obtainServer(StoreAddress address) throws IOException {
+  PrivateServer obtainServer(StoreAddress address) throws IOException {
     ServerKey root = findRoot(ServerKey.of(address));
-    PrivateStore server = serversByRoot.get(root);
+    PrivateServer server = serversByRoot.get(root);
     if (server == null) {
-      server = StoreDrivers.getDriver(address.protocol()).startStore(address, environment);
+      server = StoreDrivers.getDriver(address.protocol()).startServer(address, environment);
       serversByRoot.put(root, server);
     }
     return server;
@@ -60,7 +60,7 @@ final class ServerTable {
 
   void stopServer(ServerKey root) throws IOException {
     connectionsLost |= connectedRoots.remove(root);
-    PrivateStore server = serversByRoot.remove(root);
+    PrivateServer server = serversByRoot.remove(root);
     if (server != null) {
       server.close();
     }

@@ -7,35 +7,48 @@ import io.raceproof.protocol.event.Resource;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 
-/** The kinds of store on the class path. */
+/** The kinds of store and broker on the class path. */
 public final class StoreDrivers {
-  private static final List<StoreDriver> DRIVERS =
-      ServiceLoader.load(StoreDriver.class).stream().map(ServiceLoader.Provider::get).toList();
+  private static final List<ServerDriver> DRIVERS =
+      ServiceLoader.load(ServerDriver.class).stream().map(ServiceLoader.Provider::get).toList();
 
   private StoreDrivers() {}
 
-  public static boolean isBroadcast(Event delivery) {
-    return findDriver(delivery.operation().protocol()).orElseThrow().isBroadcast(delivery);
+  /** Returns the driver for {@code protocol}, or empty if that is no store's or broker's. */
+  public static Optional<ServerDriver> findDriver(Protocol protocol) {
+    return DRIVERS.stream().filter(driver -> driver.getProtocol() == protocol).findFirst();
   }
 
-  /** Returns the driver for {@code protocol}, or empty if that is not a store's protocol. */
-  public static Optional<StoreDriver> findDriver(Protocol protocol) {
-    return DRIVERS.stream().filter(driver -> driver.getProtocol() == protocol).findFirst();
+  public static Optional<StoreDriver> findStoreDriver(Protocol protocol) {
+    return streamStoreDrivers().filter(driver -> driver.getProtocol() == protocol).findFirst();
+  }
+
+  /** Returns the driver of a publish or a delivery. */
+  public static BrokerDriver getBrokerDriver(Event message) {
+    return (BrokerDriver) getDriver(message.operation().protocol());
+  }
+
+  public static boolean isBroadcast(Event delivery) {
+    return getBrokerDriver(delivery).isBroadcast(delivery);
   }
 
   /** As {@link StoreDriver#getPattern}, by the driver of the store that holds {@code key}. */
   public static String getPattern(Resource key) {
-    return DRIVERS.stream()
+    return streamStoreDrivers()
         .filter(driver -> driver.ownsKey(key))
         .findFirst()
         .map(driver -> driver.getPattern(key))
         .orElseGet(() -> KeyPattern.inferPattern(key.key()));
   }
 
-  static StoreDriver getDriver(Protocol protocol) {
+  static Stream<StoreDriver> streamStoreDrivers() {
+    return DRIVERS.stream().filter(StoreDriver.class::isInstance).map(StoreDriver.class::cast);
+  }
+
+  static ServerDriver getDriver(Protocol protocol) {
     return findDriver(protocol)
-        .orElseThrow(
-            () -> new IllegalArgumentException("no store driver for protocol " + protocol));
+        .orElseThrow(() -> new IllegalArgumentException("no driver for protocol " + protocol));
   }
 }

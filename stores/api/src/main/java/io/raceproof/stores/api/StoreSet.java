@@ -25,7 +25,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,9 +62,8 @@ public final class StoreSet implements Closeable {
    */
   public synchronized boolean beginJob(List<Trace> traces) throws IOException {
     witnessEvents = listStoreEvents(traces);
-    witnessEvents.stream()
-        .collect(Collectors.groupingBy(event -> event.operation().protocol()))
-        .forEach((protocol, events) -> getDriver(protocol).checkIdentities(events));
+    StoreDrivers.streamStoreDrivers()
+        .forEach(driver -> driver.checkIdentities(listCommands(witnessEvents, driver)));
     names = new StoreNames(servers::findRoot);
     Map<List<Object>, ServerKey> firstAddresses = new HashMap<>();
     for (Event event : witnessEvents) {
@@ -76,7 +74,7 @@ public final class StoreSet implements Closeable {
           firstAddresses.computeIfAbsent(
               List.of(operation.protocol(), operation.target()), unused -> address),
           address);
-      PrivateStore server = servers.getServersByRoot().get(servers.findRoot(address));
+      PrivateServer server = servers.getServersByRoot().get(servers.findRoot(address));
       if (server != null && server.isMisrouted(operation)) {
         servers.stopServer(servers.findRoot(address));
       }
@@ -168,12 +166,18 @@ public final class StoreSet implements Closeable {
   /** Passes each driver its commands among {@code traces}. */
   private static <T> Stream<T> queryDrivers(
       List<Trace> traces, BiFunction<StoreDriver, List<Event>, List<T>> query) {
-    return listStoreEvents(traces).stream()
-        .filter(event -> event.kind() == EventKind.COMMAND)
-        .collect(Collectors.groupingBy(event -> event.operation().protocol()))
-        .entrySet()
-        .stream()
-        .flatMap(group -> query.apply(getDriver(group.getKey()), group.getValue()).stream());
+    List<Event> events = listStoreEvents(traces);
+    return StoreDrivers.streamStoreDrivers()
+        .flatMap(driver -> query.apply(driver, listCommands(events, driver)).stream());
+  }
+
+  private static List<Event> listCommands(List<Event> events, StoreDriver driver) {
+    return events.stream()
+        .filter(
+            event ->
+                event.kind() == EventKind.COMMAND
+                    && event.operation().protocol() == driver.getProtocol())
+        .toList();
   }
 
   /** Sets the listener for the routes of the servers that {@link #deriveSeed} starts. */
@@ -187,31 +191,48 @@ public final class StoreSet implements Closeable {
 
   /** Starts the server that {@code operation} addresses, and makes it ready for that operation. */
   public StoreRoute prepareStore(Operation operation) throws IOException {
-    getStore(operation).prepareOperation(operation);
+    getServer(operation).prepareOperation(operation);
     return startStore(getAddress(operation));
   }
 
   /** Starts the server for {@code address} unless it is running. */
   public StoreRoute startStore(StoreAddress address) throws IOException {
-    return new StoreRoute(address, getStore(address).getPort());
+    return new StoreRoute(address, getServer(address).getPort());
   }
 
   /** Returns the loopback port for a service's connection to {@code address}. */
   public synchronized int routeConnection(StoreAddress address) throws IOException {
     servers.markConnected(ServerKey.of(address));
-    return getStore(address).getPort();
+    return getServer(address).getPort();
   }
 
   /** Returns the server that a command, poll or delivery addresses. */
-  public PrivateStore getStore(Operation operation) throws IOException {
-    return getStore(getAddress(operation));
+  public PrivateServer getServer(Operation operation) throws IOException {
+    return getServer(getAddress(operation));
   }
 
-  private synchronized PrivateStore getStore(StoreAddress address) throws IOException {
+  private synchronized PrivateServer getServer(StoreAddress address) throws IOException {
     return servers.obtainServer(address);
   }
 
-  /** Derives one seed for all servers, as {@link PrivateStore#deriveSeed} describes. */
+  /** Returns the server that a poll or delivery addresses. */
+  public PrivateBroker getBroker(Operation operation) throws IOException {
+    return (PrivateBroker) getServer(operation);
+  }
+
+  /** As {@link PrivateStore#canProceed}. A broker's commands never block. */
+  public boolean canProceed(Operation command) throws IOException {
+    return !(getServer(command) instanceof PrivateStore store) || store.canProceed(command);
+  }
+
+  /** As {@link PrivateStore#restoreObservedValues}. */
+  public void restoreObservedValues(Event recordedCommand) throws IOException {
+    if (getServer(recordedCommand.operation()) instanceof PrivateStore store) {
+      store.restoreObservedValues(recordedCommand);
+    }
+  }
+
+  /** Derives one seed for all servers, as {@link PrivateServer#deriveSeed} describes. */
   public Seed deriveSeed(List<Trace> traces, Predicate<Event> replayed) throws IOException {
     List<Event> events = listStoreEvents(traces);
     synchronized (this) {
@@ -230,7 +251,7 @@ public final class StoreSet implements Closeable {
 
   public synchronized StoreState snapshotState() throws IOException {
     List<StoreState.Entry> entries = new ArrayList<>();
-    for (Map.Entry<ServerKey, PrivateStore> server : servers.getServersByRoot().entrySet()) {
+    for (Map.Entry<ServerKey, PrivateServer> server : servers.getServersByRoot().entrySet()) {
       for (StoreState.Entry entry : server.getValue().snapshotEntries()) {
         entries.add(
             new StoreState.Entry(
@@ -248,28 +269,28 @@ public final class StoreSet implements Closeable {
 
   /** As {@link PrivateStore#replaceEntry}, on whichever server holds the key. */
   public synchronized void replaceEntry(StoreState.Entry entry) throws IOException {
-    for (PrivateStore store : listHolders(entry.key())) {
+    for (PrivateStore store : listStores(root -> names.isHeldBy(entry.key(), root))) {
       store.replaceEntry(entry);
     }
   }
 
   /** As {@link PrivateStore#deleteEntry}, on whichever server holds the key. */
   public synchronized void deleteEntry(Resource key) throws IOException {
-    for (PrivateStore store : listHolders(key)) {
+    for (PrivateStore store : listStores(root -> names.isHeldBy(key, root))) {
       store.deleteEntry(key);
     }
   }
 
   /** As {@link PrivateStore#shiftSequences}, on every server. Call it after a reset. */
   public synchronized void shiftSequences() throws IOException {
-    for (PrivateStore store : servers.getServersByRoot().values()) {
+    for (PrivateStore store : listStores(root -> true)) {
       store.shiftSequences();
     }
   }
 
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
-    for (PrivateStore store : listHolders(key)) {
+    for (PrivateStore store : listStores(root -> names.isHeldBy(key, root))) {
       if (store.fireExpiry(key)) {
         return true;
       }
@@ -293,10 +314,12 @@ public final class StoreSet implements Closeable {
     }
   }
 
-  private List<PrivateStore> listHolders(Resource key) {
+  private List<PrivateStore> listStores(Predicate<ServerKey> acceptsRoot) {
     return servers.getServersByRoot().entrySet().stream()
-        .filter(server -> names.isHeldBy(key, server.getKey()))
-        .map(Map.Entry::getValue)
+        .filter(
+            server ->
+                server.getValue() instanceof PrivateStore && acceptsRoot.test(server.getKey()))
+        .map(server -> (PrivateStore) server.getValue())
         .toList();
   }
 
@@ -380,7 +403,7 @@ public final class StoreSet implements Closeable {
 
     private Map<ServerKey, Seed> deriveSeeds() throws IOException {
       synchronized (StoreSet.this) {
-        for (Map.Entry<ServerKey, PrivateStore> entry : servers.getServersByRoot().entrySet()) {
+        for (Map.Entry<ServerKey, PrivateServer> entry : servers.getServersByRoot().entrySet()) {
           if (!seeds.containsKey(entry.getKey())) {
             seeds.put(
                 entry.getKey(),

@@ -6,9 +6,9 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.BrokerDriver;
+import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.StoreAddress;
-import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.kafka.model.KafkaOperation;
@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replays Kafka operations against a {@link KafkaStore}, which stands in for all clusters. */
-public final class KafkaDriver implements StoreDriver {
+public final class KafkaDriver implements BrokerDriver {
   private static final StoreAddress ADDRESS =
       new StoreAddress(Protocol.KAFKA, "kafka", 0, Set.of());
 
@@ -35,7 +35,7 @@ public final class KafkaDriver implements StoreDriver {
   }
 
   @Override
-  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment) {
+  public PrivateServer startServer(StoreAddress address, StoreEnvironment environment) {
     return new KafkaStore();
   }
 
@@ -47,7 +47,7 @@ public final class KafkaDriver implements StoreDriver {
     return published.type() == KafkaOperation.Type.SEEK
         ? published.consumer().group().equals(delivered.consumer().group())
             && publish.origin().equals(delivery.origin())
-            && StoreDriver.super.reachesConsumer(publish, delivery)
+            && BrokerDriver.super.reachesConsumer(publish, delivery)
         : delivered.records().stream()
             .anyMatch(record -> record.topic().equals(publish.operation().target()));
   }

@@ -6,9 +6,9 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.BrokerDriver;
+import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.StoreAddress;
-import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.rabbitmq.model.RabbitMessage;
@@ -16,7 +16,7 @@ import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.util.Set;
 
 /** Replays RabbitMQ operations. One {@link RabbitStore} stands in for all brokers. */
-public final class RabbitDriver implements StoreDriver {
+public final class RabbitDriver implements BrokerDriver {
   private static final StoreAddress ADDRESS =
       new StoreAddress(Protocol.RABBITMQ, "rabbitmq", 0, Set.of());
 
@@ -31,14 +31,14 @@ public final class RabbitDriver implements StoreDriver {
   }
 
   @Override
-  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment) {
+  public PrivateServer startServer(StoreAddress address, StoreEnvironment environment) {
     return new RabbitStore();
   }
 
   @Override
   public boolean reachesConsumer(Event publish, Event delivery) {
     return rewindsQueue(publish)
-        ? StoreDriver.super.reachesConsumer(publish, delivery)
+        ? BrokerDriver.super.reachesConsumer(publish, delivery)
         : decodeEvent(publish).message().hashRoute() == decodeEvent(delivery).message().hashRoute();
   }
 

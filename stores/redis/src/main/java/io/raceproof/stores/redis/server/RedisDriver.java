@@ -9,8 +9,9 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.stores.api.BrokerDriver;
 import io.raceproof.stores.api.Expiry;
-import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
@@ -34,7 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Replays Redis commands against a private Redis or Valkey server. */
-public final class RedisDriver implements StoreDriver {
+public final class RedisDriver implements StoreDriver, BrokerDriver {
   @Override
   public Protocol getProtocol() {
     return Protocol.REDIS;
@@ -52,7 +53,7 @@ public final class RedisDriver implements StoreDriver {
   }
 
   @Override
-  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment)
+  public PrivateServer startServer(StoreAddress address, StoreEnvironment environment)
       throws IOException {
     RedisServer server = RedisServer.start(environment.dataDirectory());
     try {

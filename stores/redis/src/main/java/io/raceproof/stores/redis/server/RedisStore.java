@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.stores.api.PrivateBroker;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreAddress;
@@ -30,7 +31,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One private Redis server and the proxy in front of it. */
-final class RedisStore implements PrivateStore {
+final class RedisStore implements PrivateStore, PrivateBroker {
   private static final int MAX_REMEMBERED_KEY_COUNT = 10_000;
 
   private final StoreAddress address;

@@ -12,7 +12,6 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.run.StoreState;
-import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
@@ -40,7 +39,7 @@ class RedisStoreTest {
 
   @TempDir Path directory;
   private StoreSet stores;
-  private PrivateStore store;
+  private RedisStore store;
   private RecordingClient client;
 
   @BeforeEach
@@ -58,7 +57,7 @@ class RedisStoreTest {
             Map.of());
     stores = new StoreSet(new StoreEnvironment(directory, Map.of("shop", service)));
     client = new RecordingClient(stores);
-    store = stores.getStore(createPendingOperation("PING"));
+    store = (RedisStore) stores.getServer(createPendingOperation("PING"));
   }
 
   @AfterEach

@@ -7,7 +7,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
-import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
@@ -85,7 +85,7 @@ public final class SqlDriver implements StoreDriver {
   }
 
   @Override
-  public PrivateStore startStore(StoreAddress address, StoreEnvironment environment)
+  public PrivateServer startServer(StoreAddress address, StoreEnvironment environment)
       throws IOException {
     return new SqlStore(environment);
   }
