@@ -6,6 +6,7 @@ import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.FindingState;
@@ -266,7 +267,7 @@ class ReplaySchedulingTest {
     assertThat(queue.leaseJob("slow", Set.of())).isNull();
     assertThat(queue.leaseJob("second", Set.of())).isEqualTo(job);
     assertThat(queue.leaseJob("third", Set.of())).isNull();
-    queue.completeJob("second", job.jobId(), Samples.createConfirmed("cause"));
+    queue.completeJob("second", job.jobId(), Samples.createConfirmed("cause"), ReplayInputs.NONE);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
   }
 
