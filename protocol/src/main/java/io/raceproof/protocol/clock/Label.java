@@ -97,6 +97,11 @@ public record Label(StepPath path, List<StepPath> unjoined, boolean inexact) {
     }
   }
 
+  /** Estimates the memory that grows with this label's depth and unjoined branches. */
+  public int estimateBytes() {
+    return Integer.BYTES * path.depth() + 16 * unjoined.size();
+  }
+
   boolean isTruncated() {
     return unjoined.size() == MAX_UNJOINED_COUNT;
   }

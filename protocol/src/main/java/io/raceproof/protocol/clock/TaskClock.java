@@ -3,7 +3,6 @@ package io.raceproof.protocol.clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Issues the labels of one task. A label may omit order, and then says so, but never invents it.
@@ -11,11 +10,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskClock {
 
-  /** In path order. */
-  private final List<StepPath> unjoined = new ArrayList<>(0);
+  /**
+   * A branch that is forked under a truncated label is never removed. Once such branches alone fill
+   * a label, no later one can appear in any.
+   */
+  private static final int MAX_TRACKED_COUNT = 2 * Label.MAX_UNJOINED_COUNT;
 
-  /** The list that labels share until {@code unjoined} changes. */
-  private @Nullable List<StepPath> unjoinedSnapshot;
+  /** In path order. Immutable, so that labels and forked clocks share it. */
+  private List<StepPath> unjoined;
+
+  /** The prefix of {@code unjoined} that labels list. */
+  private List<StepPath> listed;
 
   /** Whether {@code unjoined} lacks branches from before the fork, so that it must stay full. */
   private final boolean truncated;
@@ -26,7 +31,8 @@ public final class TaskClock {
 
   private TaskClock(Label fork) {
     branch = fork.path();
-    addUnjoined(fork.unjoined());
+    unjoined = fork.unjoined();
+    listed = unjoined;
     inexact = fork.inexact();
     truncated = fork.isTruncated();
   }
@@ -40,7 +46,20 @@ public final class TaskClock {
    * Starts the task that {@code fork} forked. In a callee, its first label belongs to the entry.
    */
   public static TaskClock startBranch(Label fork) {
-    return new TaskClock(fork);
+    return new TaskClock(
+        fork.unjoined().size() <= 1
+            ? fork
+            : new Label(fork.path(), fork.unjoined().stream().sorted().toList(), fork.inexact()));
+  }
+
+  /** As {@code startBranch(forkBranch())}, without copying the unjoined branches. */
+  public TaskClock forkClock() {
+    return new TaskClock(forkBranch());
+  }
+
+  /** Declares that later steps may have predecessors that no join has named. */
+  public synchronized void markInexact() {
+    inexact = true;
   }
 
   public synchronized StepPath getBranch() {
@@ -57,24 +76,16 @@ public final class TaskClock {
    * Returns the next step's label without taking the step. It follows all that this task has done.
    */
   public synchronized Label peekLabel() {
-    if (unjoined.isEmpty()) {
-      return new Label(branch.appendStep(nextStep), List.of(), inexact);
-    }
-    boolean capped = unjoined.size() >= Label.MAX_UNJOINED_COUNT;
-    if (unjoinedSnapshot == null) {
-      unjoinedSnapshot =
-          capped
-              ? unjoined.stream().limit(Label.MAX_UNJOINED_COUNT).toList()
-              : List.copyOf(unjoined);
-    }
-    return new Label(branch.appendStep(nextStep), unjoinedSnapshot, inexact || capped);
+    return new Label(
+        branch.appendStep(nextStep), listed, inexact || listed.size() == Label.MAX_UNJOINED_COUNT);
   }
 
   /** Takes a step that starts a concurrent branch, such as a call or a submitted task. */
   public synchronized Label forkBranch() {
     Label fork = nextLabel();
-    addUnjoined(fork.path());
-    unjoinedSnapshot = null;
+    if (unjoined.size() < (truncated ? Label.MAX_UNJOINED_COUNT : MAX_TRACKED_COUNT)) {
+      addUnjoined(fork.path());
+    }
     return fork;
   }
 
@@ -85,8 +96,10 @@ public final class TaskClock {
   public synchronized Label releaseLabel() {
     StepPath continuation = forkBranch().path();
     Label released = peekLabel();
-    unjoined.remove(Collections.binarySearch(unjoined, continuation));
-    unjoinedSnapshot = null;
+    int index = Collections.binarySearch(unjoined, continuation);
+    if (index >= 0) {
+      removeUnjoined(index);
+    }
     branch = continuation;
     nextStep = 1;
     return released;
@@ -118,7 +131,7 @@ public final class TaskClock {
       return true;
     }
     List<StepPath> innerBranches =
-        last.unjoined().isEmpty()
+        last.unjoined().isEmpty() || last.isTruncated()
             ? List.of()
             : last.unjoined().stream().filter(open -> open.isInside(joinedBranch)).toList();
     boolean overflowing =
@@ -128,28 +141,37 @@ public final class TaskClock {
       inexact = true;
       return false;
     }
-    unjoined.remove(joinedIndex);
-    unjoinedSnapshot = null;
+    removeUnjoined(joinedIndex);
     // The joined task may itself have joined an earlier sibling.
     boolean exact = !last.inexact();
     for (int index = joinedIndex - 1; exact && index >= 0; index--) {
       exact = last.findUnjoinedBranch(unjoined.get(index).appendStep(0)).isPresent();
     }
-    addUnjoined(innerBranches);
+    innerBranches.forEach(this::addUnjoined);
     inexact |= !exact;
     return exact;
   }
 
-  private void addUnjoined(List<StepPath> branches) {
-    for (int index = 0; index < branches.size(); index++) {
-      addUnjoined(branches.get(index));
-    }
+  private void removeUnjoined(int index) {
+    List<StepPath> branches = new ArrayList<>(unjoined);
+    branches.remove(index);
+    setUnjoined(branches);
+  }
+
+  private void setUnjoined(List<StepPath> branches) {
+    unjoined = List.copyOf(branches);
+    listed =
+        unjoined.size() <= Label.MAX_UNJOINED_COUNT
+            ? unjoined
+            : unjoined.subList(0, Label.MAX_UNJOINED_COUNT);
   }
 
   private void addUnjoined(StepPath added) {
     int index = Collections.binarySearch(unjoined, added);
     if (index < 0) {
-      unjoined.add(-index - 1, added);
+      List<StepPath> branches = new ArrayList<>(unjoined);
+      branches.add(-index - 1, added);
+      setUnjoined(branches);
     }
   }
 }
