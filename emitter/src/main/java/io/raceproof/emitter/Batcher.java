@@ -20,12 +20,16 @@ final class Batcher {
   private static final int MIN_BACKLOG_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
-  private static final long STALL_MICROS = 15_000_000;
+private static final long STALL_MICROS = 15_000_000;
 
-  private final BatchWriter writer = new BatchWriter();
   private final long emitterId;
   private final EventBuffer buffer;
   private final Outbox outbox;
+  private BatchWriter writer = new BatchWriter();
+
+  /** The gaps of the batch that is being finished. */
+  private List<Gap> drainedGaps = List.of();
+
   private @Nullable Seal previousSeal;
   private long previousCreatedMicros;
   private long nextSequence;
@@ -66,8 +70,35 @@ final class Batcher {
           throughMicros);
       inFlight = List.of();
     }
-    previousSeal = new Seal(throughMicros, inFlight, last);
-    finishBatch(previousSeal);
+    Seal seal = new Seal(throughMicros, inFlight, last);
+    finishBatch(seal);
+    previousSeal = seal;
+  }
+
+  /** Discards the unfinished batch after an error, and declares all unsealed time a gap. */
+  void discardBatch(long emitterStartMicros) {
+    Seal seal = getPreviousSeal(emitterStartMicros);
+    long startMicros = seal.throughMicros();
+    for (Seal.InFlightAccess access : seal.inFlight()) {
+      startMicros = Math.min(startMicros, access.startMicros());
+    }
+    BatchWriter replacement = new BatchWriter();
+    buffer.getGaps().restoreGaps(drainedGaps);
+    drainedGaps = List.of();
+    buffer
+        .getGaps()
+        .addUnbuiltEvents(
+            Gap.Cause.HOOK_FAILURE,
+            startMicros,
+            buffer.getClock().readMicros(),
+            writer.getEventCount(),
+            true);
+    writer = replacement;
+  }
+
+  /** Returns the count of the events that are encoded but in no batch yet. */
+  int getUnbatchedEventCount() {
+    return writer.getEventCount();
   }
 
   /**
@@ -82,13 +113,17 @@ final class Batcher {
 
   /** Returns the ledger of all events up to the latest batch. */
   EmitterLedger getLedger() {
+    return createLedger(batchedEventCount, sampledOutEventCount, droppedEventCount);
+  }
+
+  private EmitterLedger createLedger(long batched, long sampledOut, long dropped) {
     long acknowledged = outbox.getAcknowledgedEventCount();
     return new EmitterLedger(
-        batchedEventCount + sampledOutEventCount + droppedEventCount,
+        batched + sampledOut + dropped,
         acknowledged,
-        batchedEventCount - acknowledged,
-        sampledOutEventCount,
-        droppedEventCount,
+        batched - acknowledged,
+        sampledOut,
+        dropped,
         outbox.getRefusedEventCount());
   }
 
@@ -132,31 +167,37 @@ final class Batcher {
   }
 
   private void finishBatch(Seal seal) {
-    List<Gap> gaps = buffer.getGaps().drainGaps();
+    long nowMicros = buffer.getClock().readMicros();
+    drainedGaps = buffer.getGaps().drainGaps(nowMicros);
+    
+addBatch(seal, drainedGaps, nowMicros); }
+
+/** Changes no count unless the batch reaches the outbox, so that sequences stay contiguous. */
+private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) { long sampledOut = sampledOutEventCount;
+    long dropped = droppedEventCount;
     for (Gap gap : gaps) {
       if (gap.cause() == Gap.Cause.SAMPLED_OUT) {
-        sampledOutEventCount += gap.eventCount();
+        sampledOut += gap.eventCount();
       } else {
-        droppedEventCount += gap.eventCount();
+        dropped += gap.eventCount();
       }
-    }
-    addBatch(seal, gaps, buffer.getClock().readMicros());
-  }
-
-  private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) {
-    previousCreatedMicros = buffer.getClock().readMicros();
-    long precedingEventCount = batchedEventCount;
-    batchedEventCount += writer.getEventCount();
+    } long batched = batchedEventCount + writer.getEventCount();
     BatchHeader header =
         new BatchHeader(
-            new BatchId(emitterId, nextSequence++),
+            new BatchId(emitterId, nextSequence),
             writer.getEventCount(),
-            precedingEventCount,
-            createdMicros,
-            seal,
-            gaps,
-            getLedger(),
+batchedEventCount, createdMicros,
+            seal, gaps, createLedger(batched, sampledOut, dropped),
             buffer.drainUnwatched());
+    // A writer's buffers never shrink.
+    BatchWriter nextWriter =
+        writer.getUncompressedBytes() > 2 * TARGET_UNCOMPRESSED_BYTES ? new BatchWriter() : writer;
     outbox.addBatch(header, writer.finishBatch(header), buffer.getClock().readLocalMicros());
+    writer = nextWriter;
+    drainedGaps = List.of();
+    nextSequence++; previousCreatedMicros = buffer.getClock().readMicros();
+    batchedEventCount = batched;
+    sampledOutEventCount = sampledOut;
+    droppedEventCount = dropped;
   }
 }

@@ -4,9 +4,11 @@ import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Sends one process's events to the collectors from a daemon thread. Thread-safe. */
@@ -15,10 +17,14 @@ public final class Emitter implements AutoCloseable {
   public static final String THREAD_NAME_PREFIX = "raceproof-emitter-";
 
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 3000;
+  private static final long REPORT_TIMEOUT_MILLIS = 1000;
+  private static final long RECOVERY_DELAY_MILLIS = 100;
 
   private final BlockingQueue<Consumer<EmitterSession>> actions = new LinkedBlockingQueue<>();
   private final HybridClock clock = HybridClock.createSystemClock();
   private final Thread thread = createThread("session", this::runSession);
+  private final AtomicBoolean backlogSignalled = new AtomicBoolean();
+  private final List<String> collectorAddresses;
   private final SocketTransport transport;
   private final EmitterSession session;
   private volatile EmitterLedger ledger;
@@ -31,7 +37,8 @@ public final class Emitter implements AutoCloseable {
         new SocketTransport(settings.origin().emitterId(), credentials, clock, actions::add);
     session = new EmitterSession(settings, credentials.token(), clock, transport);
     ledger = session.getLedger();
-    session.getBuffer().setBacklogListener(() -> actions.add(unused -> processBacklog()));
+    collectorAddresses = settings.collectorAddresses();
+    session.getBuffer().setBacklogListener(this::signalBacklog);
   }
 
   /** Returns without waiting for a collector. Throws only if the credentials cannot be read. */
@@ -54,34 +61,74 @@ public final class Emitter implements AutoCloseable {
     return ledger;
   }
 
-  /** Sends the last seal, and waits up to 3 s for all acknowledgements. */
+  /**
+   * Sends the last seal, and waits up to 3 s for all acknowledgements. Reports on standard error if
+   * some are missing.
+   */
   @Override
   public void close() {
     actions.add(EmitterSession::beginShutdown);
     try {
       thread.join(SHUTDOWN_TIMEOUT_MILLIS);
+      thread.interrupt();
+      thread.join(REPORT_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
+      thread.interrupt();
       Thread.currentThread().interrupt();
     }
-    thread.interrupt();
   }
 
+  /** Survives any error, such as a full heap, since nothing else frees the buffered events. */
   private void runSession() {
+    Throwable failure = null;
     try (transport) {
-
       while (!session.isFinished()) {
-        // Frames go before a due tick, so that a pause of this process does not cause a failover.
-        Consumer<EmitterSession> action =
-            actions.poll(nextTickMicros - clock.readLocalMicros(), TimeUnit.MICROSECONDS);
-        if (action != null) {
-          action.accept(session);
-        } else {
-          runTick();
+        try {
+          if (failure != null) {
+            Thread.sleep(RECOVERY_DELAY_MILLIS);
+            session.recoverFromFailure();
+            getBuffer()
+                .countUnwatched("agent", "emitter resumed after " + failure.getClass().getName());
+            failure = null;
+          }
+          runNextAction();
+        } catch (InterruptedException closed) {
+          reportUnacknowledgedEvents();
+          return;
+        } catch (RuntimeException | Error e) {
+          failure = e;
         }
-        ledger = session.getLedger();
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runNextAction() throws InterruptedException {
+    // Frames go before a due tick, so that a pause of this process does not cause a failover.
+    Consumer<EmitterSession> action =
+        actions.poll(nextTickMicros - clock.readLocalMicros(), TimeUnit.MICROSECONDS);
+    backlogSignalled.set(false);
+    if (action != null) {
+      action.accept(session);
+    } else {
+      runTick();
+    }
+    ledger = session.getLedger();
+  }
+
+  private void reportUnacknowledgedEvents() {
+    System.err.println(
+        "raceproof: exiting with "
+            + session.discardUnacknowledgedEvents()
+            + " unacknowledged events: no collector of "
+            + collectorAddresses
+            + " acknowledged the last batch within "
+            + SHUTDOWN_TIMEOUT_MILLIS
+            + " ms");
+  }
+
+  private void signalBacklog() {
+    if (backlogSignalled.compareAndSet(false, true)) {
+      actions.add(unused -> processBacklog());
     }
   }
 

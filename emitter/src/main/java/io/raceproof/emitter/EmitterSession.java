@@ -47,7 +47,7 @@ public final class EmitterSession {
   private final HybridClock clock;
   private final Transport transport;
   private final EventBuffer buffer;
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox;
   private final Batcher batcher;
   private final SplittableRandom random;
   private List<String> addresses;
@@ -73,7 +73,8 @@ public final class EmitterSession {
     this.token = token;
     this.clock = clock;
     this.transport = transport;
-    buffer = new EventBuffer(clock, settings.bufferBytes() / 3);
+    buffer = new EventBuffer(clock, new MemoryBudget(settings.bufferBytes()));
+    outbox = new Outbox(buffer.getBudget());
     batcher = new Batcher(settings.origin().emitterId(), buffer, outbox);
     random = new SplittableRandom(settings.origin().emitterId());
     addresses = settings.collectorAddresses();
@@ -98,6 +99,20 @@ public final class EmitterSession {
   /** Whether the last batch and all before it are acknowledged. */
   public boolean isFinished() {
     return lastSealIssued && outbox.getStoredBytes() == 0;
+  }
+
+  /** Restores a consistent state after another method threw. Call it again if it throws too. */
+  void recoverFromFailure() {
+    batcher.discardBatch(startMicros);
+    handleDisconnect();
+  }
+
+  /** Returns the count of the events that no collector has acknowledged. Ends the session. */
+  long discardUnacknowledgedEvents() {
+    buffer.drainEvents(event -> buffer.getGaps().addEvent(Gap.Cause.DISABLED, event));
+    return getLedger().buffered()
+        + batcher.getUnbatchedEventCount()
+        + buffer.getGaps().drainGaps(clock.readMicros()).stream().mapToLong(Gap::eventCount).sum();
   }
 
   public void runTick() {

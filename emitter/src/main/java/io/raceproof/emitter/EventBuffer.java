@@ -5,17 +5,17 @@ import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.wire.Frame;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The side of an emitter that a service's threads call. No method waits for I/O, and every event is
@@ -32,20 +32,26 @@ public final class EventBuffer {
   private static final int MAX_DESCRIPTION_LENGTH = 200;
 
   private final EventQueue queue;
-  private final AtomicReference<@Nullable PendingCommand> newestCommand = new AtomicReference<>();
+  private final MemoryBudget budget;
   private final Map<UnwatchedKey, Long> unwatchedCounts = new ConcurrentHashMap<>();
 
   private final GapRecorder gaps = new GapRecorder();
+  private final PendingCommands commands = new PendingCommands(gaps);
   private final HybridClock clock;
 
   private volatile Frame.Sampling sampling = Frame.Sampling.NONE;
 
-  /** The commands that were pending at the latest sweep. Confined to the emitter's thread. */
-  private final List<PendingCommand> olderCommands = new ArrayList<>();
-
-  EventBuffer(HybridClock clock, long capacityBytes) {
+  EventBuffer(HybridClock clock, MemoryBudget budget) {
     this.clock = clock;
-    queue = new EventQueue(capacityBytes);
+    this.budget = budget;
+    queue = new EventQueue(budget.getCapacityBytes() / 3, budget);
+  }
+
+  /**
+   * Returns the budget of events and batches, from which instrumentation reserves its own state.
+   */
+  public MemoryBudget getBudget() {
+    return budget;
   }
 
   public HybridClock getClock() {
@@ -70,7 +76,18 @@ public final class EventBuffer {
     }
   }
 
-  private boolean isSampledOut(long startMicros, long endMicros) {
+  /** Counts an event that is sampled out, in place of building and emitting it. */
+  public void skipEvent(EventKind kind, long startMicros, long endMicros) {
+    gaps.addUnbuiltEvents(
+        Gap.Cause.SAMPLED_OUT,
+        startMicros,
+        endMicros,
+        kind.eventCount(),
+        kind == EventKind.COMMAND);
+  }
+
+  /** Whether an event with these times would not be sent. */
+  public boolean isSampledOut(long startMicros, long endMicros) {
     // A gap that reached into the next slice would make its first window incomplete.
     return !sampling.keeps(startMicros)
         && !sampling.keeps(endMicros)
@@ -119,16 +136,22 @@ public final class EventBuffer {
    * {@code keyHashes} runs on the emitter's thread, and only if a seal finds the command pending.
    */
   public PendingCommand beginCommand(Supplier<long[]> keyHashes) {
-    PendingCommand command = new PendingCommand(keyHashes, clock.readMicros());
-    do {
-      command.earlier = newestCommand.get();
-    } while (!newestCommand.compareAndSet(command.earlier, command));
-    return command;
+    return commands.addCommand(keyHashes, clock.readMicros());
   }
 
   /** Records that unknown events between the two times were not observed, as when a hook fails. */
   public void recordGap(Gap.Cause cause, long startMicros, long endMicros) {
     gaps.addUnknownEvents(cause, startMicros, endMicros);
+  }
+
+  /** Records a gap for {@code event}, whose emission threw. Allocates nothing. */
+  public void recordLoss(DeferredEvent event) {
+    recordGap(Gap.Cause.HOOK_FAILURE, event.startMicros, event.endMicros);
+  }
+
+  /** Starts or ends an interval in which events are not observed. Allocates nothing. */
+  public void setGapOngoing(Gap.Cause cause, boolean ongoing) {
+    gaps.setOngoing(cause, ongoing, clock.readMicros());
   }
 
   public void countUnwatched(String library, String description) {
@@ -176,20 +199,8 @@ public final class EventBuffer {
 
   /** Frees what the hooks captured, even while nothing can be sent. Runs at every tick. */
   void buildEvents() {
-    sweepCommands();
+    commands.sweepCommands();
     queue.buildEvents(this::buildEvent);
-  }
-
-  private void sweepCommands() {
-    olderCommands.removeIf(command -> command.keyHashes == null);
-    for (PendingCommand next = newestCommand.getAndSet(null); next != null; ) {
-      PendingCommand command = next;
-      next = command.earlier;
-      command.earlier = null;
-      if (command.keyHashes != null) {
-        olderCommands.add(command);
-      }
-    }
   }
 
   /** Returns {@code inFlight} and the held events' accesses, with each key's earliest start. */
@@ -201,14 +212,7 @@ public final class EventBuffer {
   }
 
   List<Seal.InFlightAccess> listInFlightAccesses() {
-    Map<Long, Long> startByKey = new TreeMap<>();
-    sweepCommands();
-    for (PendingCommand command : olderCommands) {
-      for (long keyHash : hashKeys(command)) {
-        startByKey.merge(keyHash, command.startMicros, Math::min);
-      }
-    }
-    return toInFlightAccesses(startByKey);
+    return toInFlightAccesses(commands.findStartsByKey());
   }
 
   private static List<Seal.InFlightAccess> toInFlightAccesses(Map<Long, Long> startByKey) {
@@ -227,33 +231,20 @@ public final class EventBuffer {
     return operations;
   }
 
-  /** Returns no key for a command that has ended. */
-  private long[] hashKeys(PendingCommand command) {
-    Supplier<long[]> keyHashes = command.keyHashes;
-    try {
-      return keyHashes == null ? new long[0] : keyHashes.get();
-    } catch (RuntimeException | LinkageError | StackOverflowError failure) {
-      recordBuildFailure(failure, command.startMicros, clock.readMicros());
-      return new long[0];
-    }
-  }
-
   /** A command that was sent and whose event is not yet emitted. */
   public static final class PendingCommand {
-    private final long startMicros;
+    private final PendingCommands.Node node;
 
-    /** Null once the command has ended. */
-    private volatile @Nullable Supplier<long[]> keyHashes;
-
-    private @Nullable PendingCommand earlier;
-
-    private PendingCommand(Supplier<long[]> keyHashes, long startMicros) {
-      this.keyHashes = keyHashes;
-      this.startMicros = startMicros;
+    PendingCommand(PendingCommands.Node node) {
+      this.node = node;
     }
 
     public void end() {
-      keyHashes = null;
+      try {
+        node.end();
+      } finally {
+        Reference.reachabilityFence(this);
+      }
     }
   }
 

@@ -2,7 +2,7 @@ package io.raceproof.emitter;
 
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -23,21 +23,28 @@ final class EventQueue {
 
   private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
   private final AtomicLong totalBytes = new AtomicLong();
-  private final Queue<BuiltEvent> builtEvents = new ArrayDeque<>();
+
+  /** An {@code ArrayDeque} that fails to grow loses all of its elements. */
+  @SuppressWarnings("JdkObsolete")
+  private final Queue<BuiltEvent> builtEvents = new LinkedList<>();
+
   private final long capacityBytes;
   private volatile Runnable backlogListener = () -> {};
+  private final MemoryBudget budget;
+  private @Nullable DeferredEvent oldestUnbuilt;
   private long heldBytes;
 
   private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
 
-  EventQueue(long capacityBytes) {
+  EventQueue(long capacityBytes, MemoryBudget budget) {
+    this.budget = budget;
     this.capacityBytes = capacityBytes;
   }
 
   /** Returns false if the queue is full. */
   boolean offerEvent(DeferredEvent event) {
     long total = totalBytes.addAndGet(event.sizeBytes);
-    if (total > capacityBytes) {
+    if (total > capacityBytes || !budget.tryReserveBytes(event.sizeBytes)) {
       totalBytes.addAndGet(-event.sizeBytes);
       return false;
     }
@@ -63,21 +70,41 @@ final class EventQueue {
     return totalBytes.get() - heldBytes;
   }
 
-  /** {@code builder} sets {@link DeferredEvent#event}, or returns false to discard the event. */
+  /**
+   * {@code builder} sets {@link DeferredEvent#event}, or returns false to discard the event. An
+   * error loses only the event that was being built.
+   */
   void buildEvents(Predicate<DeferredEvent> builder) {
+    buildTakenEvents(builder);
+    oldestUnbuilt = takeInOrder();
+    buildTakenEvents(builder);
+  }
+
+  private void buildTakenEvents(Predicate<DeferredEvent> builder) {
     long addedBytes = 0;
-    for (DeferredEvent deferred = takeInOrder(); deferred != null; deferred = deferred.next) {
-      addedBytes -= deferred.sizeBytes;
-      if (builder.test(deferred)) {
-        Event event = Objects.requireNonNull(deferred.event);
-        long sizeBytes =
-            DeferredEvent.OVERHEAD_BYTES
-                + DeferredEvent.measureContent(event.operation(), event.accesses());
-        builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
-        addedBytes += sizeBytes;
+    try {
+      while (oldestUnbuilt != null) {
+        DeferredEvent deferred = oldestUnbuilt;
+        oldestUnbuilt = deferred.next;
+        addedBytes -= deferred.sizeBytes;
+        if (builder.test(deferred)) {
+          Event event = Objects.requireNonNull(deferred.event);
+          long sizeBytes =
+              DeferredEvent.OVERHEAD_BYTES
+                  + event.position().label().estimateBytes()
+                  + DeferredEvent.measureContent(event.operation(), event.accesses());
+          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
+          addedBytes += sizeBytes;
+        }
       }
+    } finally {
+      addBytes(addedBytes);
     }
-    totalBytes.addAndGet(addedBytes);
+  }
+
+  private void addBytes(long bytes) {
+    totalBytes.addAndGet(bytes);
+    budget.addBytes(bytes);
   }
 
   /** Removes the built events, except held ones that ended at or after {@code minHeldEndMicros}. */
@@ -85,11 +112,13 @@ final class EventQueue {
     heldBytes = 0;
     for (int count = builtEvents.size(); count > 0; count--) {
       BuiltEvent built = builtEvents.remove();
+      addBytes(-built.sizeBytes);
       if (built.hold.isReleased() || built.event.position().endMicros() < minHeldEndMicros) {
-        totalBytes.addAndGet(-built.sizeBytes);
+
         consumer.accept(built.hold.reviseEvent(built.event));
       } else {
         builtEvents.add(built);
+        addBytes(built.sizeBytes);
         heldBytes += built.sizeBytes;
       }
     }

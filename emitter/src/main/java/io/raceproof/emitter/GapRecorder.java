@@ -5,17 +5,25 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Accumulates lost events into one gap for each cause, in bounded memory. Thread-safe. */
 final class GapRecorder {
   private static final int MAX_PATTERN_COUNT = 128;
 
-  private final Map<Gap.Cause, OpenGap> gaps = new TreeMap<>();
+  /** Has every cause, so that recording unknown events needs no allocation. */
+  private final Map<Gap.Cause, OpenGap> gaps = new EnumMap<>(Gap.Cause.class);
+
+  GapRecorder() {
+    for (Gap.Cause cause : Gap.Cause.values()) {
+      gaps.put(cause, new OpenGap());
+    }
+  }
 
   synchronized void addEvent(Gap.Cause cause, Event event) {
     OpenGap gap = extendGap(cause, event.position().startMicros(), event.position().endMicros());
@@ -32,32 +40,66 @@ final class GapRecorder {
     extendGap(cause, startMicros, endMicros).allPatterns = true;
   }
 
-  /** Moves the open gaps after a correction of the clock that stamped them. */
-  synchronized void shiftTimes(long correctionMicros) {
-    for (OpenGap gap : gaps.values()) {
-      gap.startMicros += correctionMicros;
-      gap.endMicros += correctionMicros;
+  /** Adds events that were counted but not built, so that their key patterns are unknown. */
+  synchronized void addUnbuiltEvents(
+      Gap.Cause cause, long startMicros, long endMicros, long eventCount, boolean hasAccesses) {
+    OpenGap gap = extendGap(cause, startMicros, endMicros);
+    gap.eventCount += eventCount;
+    gap.allPatterns |= hasAccesses;
+  }
+
+  /** Starts or ends a gap of unknown events, which every batch in between continues. */
+  synchronized void setOngoing(Gap.Cause cause, boolean ongoing, long nowMicros) {
+    OpenGap gap = Objects.requireNonNull(gaps.get(cause));
+    if (gap.ongoing != ongoing) {
+      addUnknownEvents(cause, nowMicros, nowMicros);
+      gap.ongoing = ongoing;
     }
   }
 
-  synchronized List<Gap> drainGaps() {
+  /** Moves the open gaps after a correction of the clock that stamped them. */
+  synchronized void shiftTimes(long correctionMicros) {
+    for (OpenGap gap : gaps.values()) {
+      if (!gap.isEmpty()) {
+        gap.startMicros += correctionMicros;
+        gap.endMicros += correctionMicros;
+      }
+    }
+  }
+
+  synchronized List<Gap> drainGaps(long nowMicros) {
     List<Gap> drained = new ArrayList<>();
     gaps.forEach(
-        (cause, gap) ->
+        (cause, gap) -> {
+          if (gap.ongoing) {
+            addUnknownEvents(cause, nowMicros, nowMicros);
+          }
+          if (!gap.isEmpty()) {
             drained.add(
                 new Gap(
                     cause,
                     gap.startMicros,
                     gap.endMicros,
                     gap.eventCount,
-                    gap.allPatterns ? Set.of() : gap.patternIds,
-                    gap.allPatterns)));
-    gaps.clear();
+                    gap.allPatterns ? Set.of() : new HashSet<>(gap.patternIds),
+                    gap.allPatterns));
+          }
+        });
+    for (OpenGap gap : gaps.values()) {
+      gap.clear();
+    }
     return drained;
   }
 
+  /** Undoes {@link #drainGaps}, because no batch holds {@code drained}. */
+  synchronized void restoreGaps(List<Gap> drained) {
+    for (Gap gap : drained) {
+      addUnbuiltEvents(gap.cause(), gap.startMicros(), gap.endMicros(), gap.eventCount(), true);
+    }
+  }
+
   private OpenGap extendGap(Gap.Cause cause, long startMicros, long endMicros) {
-    OpenGap gap = gaps.computeIfAbsent(cause, unused -> new OpenGap());
+    OpenGap gap = Objects.requireNonNull(gaps.get(cause));
     gap.startMicros = Math.min(gap.startMicros, startMicros);
     gap.endMicros = Math.max(gap.endMicros, Math.max(startMicros, endMicros));
     return gap;
@@ -69,5 +111,18 @@ final class GapRecorder {
     long endMicros = Long.MIN_VALUE;
     long eventCount;
     boolean allPatterns;
+    boolean ongoing;
+
+    boolean isEmpty() {
+      return startMicros > endMicros;
+    }
+
+    void clear() {
+      patternIds.clear();
+      eventCount = 0;
+      allPatterns = ongoing;
+      startMicros = ongoing ? endMicros : Long.MAX_VALUE;
+      endMicros = ongoing ? endMicros : Long.MIN_VALUE;
+    }
   }
 }

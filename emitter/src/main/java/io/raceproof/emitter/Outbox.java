@@ -28,22 +28,29 @@ final class Outbox {
   private final TreeMap<Long, Entry> unsent = new TreeMap<>();
   private final TreeMap<Long, Entry> late = new TreeMap<>();
   private final Map<Long, Entry> inFlight = new LinkedHashMap<>();
+  private final MemoryBudget budget;
   private int windowBytes = MIN_WINDOW_BYTES;
   private long storedBytes;
   private long acknowledgedEventCount;
   private long refusedEventCount;
 
+  Outbox(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
   void addBatch(BatchHeader header, Bytes batch, long nowMicros) {
     unsent.put(header.id().sequence(), new Entry(batch, header.eventCount(), nowMicros));
     storedBytes += batch.length() + BATCH_OVERHEAD_BYTES;
+    budget.addBytes(batch.length() + BATCH_OVERHEAD_BYTES);
   }
 
   /** Returns the next batch to send, or null if there is none or too many await an answer. */
   @Nullable Bytes takeNextBatch(long nowMicros) {
     while (!unsent.isEmpty()
         && nowMicros - unsent.firstEntry().getValue().createdMicros > LATE_MICROS) {
-      Map.Entry<Long, Entry> oldest = unsent.pollFirstEntry();
+      Map.Entry<Long, Entry> oldest = unsent.firstEntry();
       late.put(oldest.getKey(), oldest.getValue());
+      unsent.remove(oldest.getKey());
     }
     TreeMap<Long, Entry> source = unsent.isEmpty() ? late : unsent;
     if (source.isEmpty()
@@ -52,9 +59,11 @@ final class Outbox {
             >= windowBytes) {
       return null;
     }
-    Map.Entry<Long, Entry> next = source.pollFirstEntry();
+    Map.Entry<Long, Entry> next = source.firstEntry();
     next.getValue().sentMicros = nowMicros;
+    // In this order, an allocation failure loses no batch.
     inFlight.put(next.getKey(), next.getValue());
+    source.remove(next.getKey());
     return next.getValue().batch;
   }
 
@@ -67,15 +76,18 @@ final class Outbox {
               ? Math.max(MIN_WINDOW_BYTES, windowBytes / 2)
               : Math.min(MAX_WINDOW_BYTES, windowBytes + entry.batch.length());
       storedBytes -= entry.batch.length() + BATCH_OVERHEAD_BYTES;
+      budget.releaseBytes(entry.batch.length() + BATCH_OVERHEAD_BYTES);
     }
   }
 
   void requeueRefusedBatch(long sequence) {
-    Entry entry = inFlight.remove(sequence);
+    Entry entry = inFlight.get(sequence);
     if (entry != null) {
       refusedEventCount += entry.eventCount;
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
-      unsent.put(sequence, entry);
+      Long key = sequence;
+      unsent.put(key, entry);
+      inFlight.remove(key);
     }
   }
 

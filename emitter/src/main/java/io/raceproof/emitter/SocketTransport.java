@@ -135,7 +135,7 @@ final class SocketTransport implements Transport, AutoCloseable {
                       : frame);
           output.write(encoded.array(), encoded.arrayOffset(), encoded.limit());
         }
-      } catch (IOException | InterruptedException | RuntimeException e) {
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
         reportFailure(e);
       }
     }
@@ -156,19 +156,23 @@ final class SocketTransport implements Transport, AutoCloseable {
                 session.handleFrame(frame, receivedMicros);
               });
         }
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         reportFailure(e);
       }
     }
 
-    private void reportFailure(Exception failure) {
-      notifySession(
-          session -> {
-            if (failure instanceof SSLHandshakeException || failure instanceof FormatException) {
-              reportRejection(address, failure.toString());
-            }
-            session.handleDisconnect();
-          });
+    private void reportFailure(Throwable failure) {
+      try {
+        notifySession(
+            session -> {
+              if (failure instanceof SSLHandshakeException || failure instanceof FormatException) {
+                reportRejection(address, failure.toString());
+              }
+              session.handleDisconnect();
+            });
+      } catch (OutOfMemoryError ignored) {
+        // The session's own timeout replaces the connection.
+      }
     }
 
     private void notifySession(Consumer<EmitterSession> action) {

@@ -86,13 +86,10 @@ public final class QueueCalls {
 
   private static <X extends Exception> boolean insertWithTask(
       Queue<?> queue, Object element, Insertion<X> insertion) throws X {
-    Task task =
-        isWorkItem(queue, element) && !returnsToPool(queue) ? Tracer.forkCurrentTask() : null;
-    if (task == null) {
+    HandOffs handOffs = forkForElement(queue, element);
+    if (handOffs == null) {
       return insertion.insert();
     }
-    HandOffs handOffs = HAND_OFFS.computeIfAbsent(queue, key -> new HandOffs());
-    handOffs.add(element, task);
     boolean inserted = false;
     try {
       inserted = insertion.insert();
@@ -104,6 +101,23 @@ public final class QueueCalls {
     }
   }
 
+  /** Returns the table that now holds a task for {@code element}, or null. */
+  private static @Nullable HandOffs forkForElement(Queue<?> queue, Object element) {
+    try {
+      Task task =
+          isWorkItem(queue, element) && !returnsToPool(queue) ? Tracer.forkCurrentTask() : null;
+      if (task == null) {
+        return null;
+      }
+      HandOffs handOffs = HAND_OFFS.computeIfAbsent(queue, key -> new HandOffs());
+      handOffs.add(element, task);
+      return handOffs;
+    } catch (RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
+      return null;
+    }
+  }
+
   private static void beginWait(Queue<?> queue) {
     if (isConcurrent(queue) && HAND_OFFS.get(queue) != null) {
       Loops.beginQueueWait();
@@ -111,11 +125,16 @@ public final class QueueCalls {
   }
 
   private static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
-    if (element != null && isWorkItem(queue, element)) {
-      HandOffs handOffs = HAND_OFFS.get(queue);
-      if (handOffs != null || queue instanceof BlockingQueue) {
-        Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+    try {
+      if (element != null && isWorkItem(queue, element)) {
+        HandOffs handOffs = HAND_OFFS.get(queue);
+        if (handOffs != null || queue instanceof BlockingQueue) {
+          Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+        }
       }
+    } catch (RuntimeException | Error failure) {
+      // The element has left the queue, so the caller must get it.
+      AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
     }
     return element;
   }

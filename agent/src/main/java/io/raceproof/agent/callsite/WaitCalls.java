@@ -77,9 +77,13 @@ public final class WaitCalls {
   }
 
   private static void attachRelease(Object handle) {
-    Task task = Tracer.getCurrentTask();
-    if (task != null) {
-      Joins.attachRelease(handle, task);
+    try {
+      Task task = Tracer.getCurrentTask();
+      if (task != null) {
+        Joins.attachRelease(handle, task);
+      }
+    } catch (RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
     }
   }
 }

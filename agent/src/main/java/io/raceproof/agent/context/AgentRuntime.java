@@ -44,12 +44,8 @@ public final class AgentRuntime {
   public static void runGuarded(String library, Runnable recording) {
     try {
       recording.run();
-    } catch (RuntimeException | LinkageError failure) {
-      String cause =
-          failure instanceof LinkageError
-              ? "unsupported version: " + failure
-              : "recording failed: " + failure.getClass().getName();
-      backend.reportHookFailure(library, cause);
+    } catch (RuntimeException | Error failure) {
+      backend.reportFailure(library, failure);
     }
   }
 }

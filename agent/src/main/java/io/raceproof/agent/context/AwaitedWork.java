@@ -8,21 +8,21 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * context, with this class as its key. Thread-safe.
  */
 public final class AwaitedWork implements Joinable {
-  /** Later work is not joined, which omits order but never invents it. */
+  /** Later work is not joined, and makes the joiner's labels inexact. */
   private static final int MAX_COUNT = 256;
 
   private final List<Joinable> started = new CopyOnWriteArrayList<>();
 
-  public void addWork(Joinable work) {
+  public synchronized void addWork(Joinable work) {
     if (started.size() < MAX_COUNT) {
       started.add(work);
+    } else if (started.size() == MAX_COUNT) {
+      started.add(Joinable.UNKNOWN);
     }
   }
 
-  /** Joins each piece of work once, although both the latch and its caller ask. */
   @Override
   public void joinInto(Task joiner) {
     started.forEach(work -> work.joinInto(joiner));
-    started.clear();
   }
 }

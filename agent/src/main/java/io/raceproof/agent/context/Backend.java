@@ -2,9 +2,11 @@ package io.raceproof.agent.context;
 
 import io.raceproof.agent.weave.UnwatchedCounter;
 import io.raceproof.emitter.DeferredEvent;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import java.util.concurrent.CompletableFuture;
@@ -28,10 +30,24 @@ public interface Backend extends UnwatchedCounter {
     return () -> {};
   }
 
-  /** Whether new traces may start; false while the kill switch is on. */
+  /** Whether operations are recorded. A gap covers the time in which they are not. */
   default boolean isEnabled() {
     return true;
   }
+
+  /** Stops recording for a while, because the memory budget refused an operation's state. */
+  default void pauseRecording() {}
+
+  /** Declares that an operation that starts now is not recorded. */
+  default void reportLoss(Gap.Cause cause) {}
+
+  /** Whether an event with these times would not be sent. */
+  default boolean isSampledOut(long startMicros, long endMicros) {
+    return false;
+  }
+
+  /** Counts an event as sampled out, in place of {@link #emit}. */
+  default void skipEvent(EventKind kind, long startMicros, long endMicros) {}
 
   /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
   default void shutDown() {}

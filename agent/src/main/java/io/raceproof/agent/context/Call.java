@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.memory.MemoryAccount.Reservation;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.EventKind;
@@ -12,22 +13,30 @@ import org.jspecify.annotations.Nullable;
  * the reply. Thread-safe.
  */
 public final class Call implements Joinable {
+  /** A call with its exchange, without bodies that have their own account. */
+  private static final long CALL_BYTES = 2048;
+
   private final Step step;
+  private final @Nullable Reservation reservation;
   private final AtomicBoolean emitted = new AtomicBoolean();
   private volatile @Nullable Release reply;
   private volatile long repliedMicros;
 
   private Call(Step step) {
     this.step = step;
+    reservation = step.scope().memory.reserveBytes(this, CALL_BYTES + step.label().estimateBytes());
   }
 
   /** Forks from the current task. Returns null if the call is not to be recorded. */
   public static @Nullable Call begin() {
     Task task = Tracer.getOrStartTask();
-    return task == null
-        ? null
-        : new Call(
-            Step.start(task.scope, task.clock.forkBranch(), Tracer.captureSite(task, "call")));
+    if (task == null) {
+      return null;
+    }
+    Call call =
+        new Call(
+            Step.start(task.scope, task.beginOperation(true), Tracer.captureSite(task, "call")));
+    return call.reservation == null ? null : call;
   }
 
   /** Returns the value of the request's {@link CausalContext#HEADER_NAME} header. */
@@ -60,7 +69,7 @@ public final class Call implements Joinable {
       instrumented = true;
     }
     repliedMicros = Step.readClock();
-    reply = new Release(traceId, fork.path(), last);
+    reply = new Release(traceId, fork.path(), last, true);
     return instrumented;
   }
 
@@ -68,6 +77,7 @@ public final class Call implements Joinable {
   public void finish(ContentSource content) {
     if (emitted.compareAndSet(false, true)) {
       long endMicros = repliedMicros == 0 ? Step.readClock() : repliedMicros;
+      EntryMemory.releaseBytes(reservation);
       step.emitEvent(EventKind.CALL, endMicros, content);
     }
   }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.memory.MemoryAccount.Reservation;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.EventKind;
@@ -18,19 +19,25 @@ import org.jspecify.annotations.Nullable;
  * finished on any thread.
  */
 public final class Command {
+  /** A command with the state that its hook and the emitter keep for it. */
+  private static final long COMMAND_BYTES = 640;
+
   private final Task task;
   private final Label label;
   private final Site site;
   private final TaskState state;
+  private final @Nullable Reservation reservation;
   private final Runnable endAccess;
   private volatile long startMicros;
 
-  private Command(Task task, Site site, Supplier<long[]> keyHashes) {
+  private Command(Task task, Site site, long requestBytes, Supplier<long[]> keyHashes) {
     this.task = task;
     this.site = site;
-    label = task.clock.nextLabel();
+    label = task.beginOperation(false);
     state = task.scope.getTaskState();
-    endAccess = AgentRuntime.getBackend().beginAccess(keyHashes);
+    reservation =
+        task.scope.memory.reserveBytes(this, COMMAND_BYTES + label.estimateBytes() + requestBytes);
+    endAccess = reservation == null ? () -> {} : AgentRuntime.getBackend().beginAccess(keyHashes);
     startMicros = Step.readClock();
   }
 
@@ -38,24 +45,25 @@ public final class Command {
    * Takes the current task's next step. Application code outside any trace starts an implicit job.
    * The caller must call {@link #finish} or {@link #discard}.
    *
-   * @param keyHashes {@link Resource#hashKey()} of each key, whose windows stay open until the end
+   * @param requestBytes the memory that the hook retains until the end
+   * @param keyHash {@link Resource#hashKey()} of the key, whose windows stay open until the end
    * @return null if the command is not to be recorded
    */
-  public static @Nullable Command begin(long... keyHashes) {
+  public static @Nullable Command begin(long requestBytes, long keyHash) {
     Task task = Tracer.getOrStartTask();
-    return task == null ? null : new Command(task, Tracer.captureSite(task), () -> keyHashes);
-  }
-
-  /** As {@link #begin(long...)}, for a task and site that were captured earlier. */
-  public static Command beginAt(Task task, Site site, long... keyHashes) {
-    return new Command(task, site, () -> keyHashes);
+    return task == null
+        ? null
+        : beginAt(task, Tracer.captureSite(task), requestBytes, () -> new long[] {keyHash});
   }
 
   /**
-   * As {@link #beginAt(Task, Site, long...)}. {@code keyHashes} may run on any thread, or never.
+   * As {@link #begin}, for a task and site that were captured earlier. {@code keyHashes} may run on
+   * any thread, or never.
    */
-  public static Command beginAt(Task task, Site site, Supplier<long[]> keyHashes) {
-    return new Command(task, site, keyHashes);
+  public static @Nullable Command beginAt(
+      Task task, Site site, long requestBytes, Supplier<long[]> keyHashes) {
+    Command command = new Command(task, site, requestBytes, keyHashes);
+    return command.reservation == null ? null : command;
   }
 
   /** Ends this thread's loop iteration, and in replay mode gates a consumer's fetch. */
@@ -101,12 +109,13 @@ public final class Command {
     try {
       createStep().emitEvent(EventKind.COMMAND, Step.readClock(), content);
     } finally {
-      endAccess.run();
+      discard();
     }
   }
 
   /** Ends a command that was never sent, without an event. */
   public void discard() {
+    EntryMemory.releaseBytes(reservation);
     endAccess.run();
   }
 

@@ -12,6 +12,15 @@ record ConsumedValues(@Nullable ConsumedValues earlier, ConsumedValue latest, in
   private static final int MAX_COUNT = 512;
 
   private static final long BYTES_PER_VALUE = 56;
+  private static final int UNRESERVED_COUNT = 4;
+  private static final int VALUES_PER_RESERVATION = 16;
+
+  /** Returns the bytes to reserve before one more value is appended to {@code values}. */
+  static long getNextReservationBytes(@Nullable ConsumedValues values) {
+    return values != null && values.count % VALUES_PER_RESERVATION == UNRESERVED_COUNT
+        ? VALUES_PER_RESERVATION * BYTES_PER_VALUE
+        : 0;
+  }
 
   static ConsumedValues appendValue(@Nullable ConsumedValues values, ConsumedValue value) {
     if (values == null) {

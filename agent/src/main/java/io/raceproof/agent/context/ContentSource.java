@@ -12,4 +12,10 @@ public interface ContentSource {
 
   /** Estimates the memory that the source retains. */
   long estimateBytes();
+
+  /**
+   * Frees what was captured, once the event is built or sampled out. The host may keep the source
+   * reachable.
+   */
+  default void discardContent() {}
 }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.memory.MemoryAccount.Reservation;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
@@ -20,38 +21,54 @@ import org.jspecify.annotations.Nullable;
 public final class Entry {
   private final Task task;
   private final Step step;
+  private final @Nullable Reservation reservation;
   private final AtomicBoolean emitted = new AtomicBoolean();
   private volatile long respondedMicros;
 
-  private Entry(EntryScope scope, TaskClock clock) {
+  private Entry(EntryScope scope, TaskClock clock, long requestBytes) {
+    scope.joins.beginEntry();
     task = new Task(scope, clock);
     scope.entryTask = task;
     step = Step.start(scope, clock.nextLabel(), scope.getSite());
+    reservation = requestBytes == 0 ? null : scope.memory.reserveBytes(this, requestBytes);
   }
 
   /**
    * Starts handling a request; the caller activates and ends {@link #getTask()}.
    *
-   * @param contextHeader the request's {@link CausalContext}; null or malformed starts a trace
+   * @param contextHeader the request's {@link CausalContext}; null, malformed or copied starts a
+   *     trace
+   * @param requestBytes the memory that the hook retains until {@link #finish}
    */
   public static Entry startRequest(
-      @Nullable String contextHeader, String endpoint, Supplier<Redactor> redactor) {
+      @Nullable String contextHeader,
+      String endpoint,
+      long requestBytes,
+      Supplier<Redactor> redactor) {
     Site site = AgentRuntime.getSites().getEntrySite(endpoint);
     CausalContext caller = CausalContext.parseHeader(contextHeader);
-    if (caller == null) {
-      return new Entry(new EntryScope(generateTraceId(), site, redactor), TaskClock.startRoot());
+    // A sandbox sends the same context in every run.
+    if (caller == null
+        || !(AgentRuntime.getBackend().isReplay()
+            || ReceivedContexts.claimContext(caller, Step.readClock()))) {
+      return new Entry(
+          new EntryScope(generateTraceId(), site, redactor), TaskClock.startRoot(), requestBytes);
     }
     AgentRuntime.getBackend().getClock().observePeer(caller.sentMicros());
-    return new Entry(new EntryScope(caller, site, redactor), TaskClock.startBranch(caller.label()));
+    return new Entry(
+        new EntryScope(caller, site, redactor),
+        TaskClock.startBranch(caller.label()),
+        requestBytes);
   }
 
   /** Starts a delivery or job run, which has no response. */
-  static Entry startDetached(long traceId, String endpoint, Supplier<Redactor> redactor) {
+  static Entry startDetached(
+      long traceId, String endpoint, long requestBytes, Supplier<Redactor> redactor) {
     EntryScope scope =
         new EntryScope(traceId, AgentRuntime.getSites().getEntrySite(endpoint), redactor);
     scope.detach();
     scope.releaseEvents();
-    return new Entry(scope, TaskClock.startRoot());
+    return new Entry(scope, TaskClock.startRoot(), requestBytes);
   }
 
   static long generateTraceId() {
@@ -80,6 +97,7 @@ public final class Entry {
   /** Emits the entry's event. Only the first call has an effect. */
   public void finish(ContentSource content) {
     if (emitted.compareAndSet(false, true)) {
+      EntryMemory.releaseBytes(reservation);
       createFinalStep().emitEvent(EventKind.ENTRY, readEndMicros(), content);
     }
   }

@@ -8,14 +8,9 @@ import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +19,19 @@ final class EntryScope implements EventHold {
   final long traceId;
   final long traceStartMicros;
   final StepPath entryPath;
+  final JoinTable joins;
+  final EntryMemory memory;
   volatile @Nullable Task entryTask;
 
   private final @Nullable CausalContext caller;
-  private final List<String> heldLocks = new ArrayList<>();
+  private @Nullable HeldLocks heldLocks;
   private @Nullable Supplier<Redactor> redactorFactory;
   private @Nullable Redactor redactor;
   private volatile Site site;
   private volatile int lockDigest;
   private volatile boolean detached;
   private volatile boolean eventsReleased;
+  private volatile boolean entrySkipped;
   private boolean routeNamed;
 
   /** Confined to the emitter's thread. */
@@ -47,6 +45,8 @@ final class EntryScope implements EventHold {
     traceStartMicros = Step.readClock();
     entryPath = StepPath.of(0);
     caller = null;
+    joins = new JoinTable(traceId);
+    memory = new EntryMemory(joins);
   }
 
   EntryScope(CausalContext caller, Site site, Supplier<Redactor> redactorFactory) {
@@ -58,6 +58,8 @@ final class EntryScope implements EventHold {
     entryPath = caller.label().path().appendStep(0);
     lockDigest = caller.lockDigest();
     detached = caller.detached();
+    joins = new JoinTable(traceId);
+    memory = new EntryMemory(joins);
   }
 
   synchronized Redactor getRedactor() {
@@ -71,6 +73,22 @@ final class EntryScope implements EventHold {
   /** Ends the hold on events, once the response has revealed the credentials that it issues. */
   void releaseEvents() {
     eventsReleased = true;
+  }
+
+  /**
+   * Returns whether the entry's sampled-out event may stay unbuilt. Building it reveals the
+   * credentials that the response issues, which forked tasks may still use.
+   */
+  boolean trySkipEntry() {
+    if (!eventsReleased && !memory.hasForkedTasks()) {
+      entrySkipped = true;
+    }
+    return eventsReleased || entrySkipped;
+  }
+
+  /** Whether later events cannot be redacted, and so count as sampled out too. */
+  boolean isEntrySkipped() {
+    return entrySkipped;
   }
 
   @Override
@@ -132,17 +150,16 @@ final class EntryScope implements EventHold {
   }
 
   synchronized boolean holdsLock() {
-    return !heldLocks.isEmpty();
+    return heldLocks != null && !heldLocks.isEmpty();
   }
 
   synchronized void setLockHeld(String key, boolean held) {
-    if (held ? !heldLocks.contains(key) && heldLocks.add(key) : heldLocks.remove(key)) {
-      // Each pattern counts once, so that the digest does not depend on the number of keys.
-      Set<Long> patterns = new HashSet<>();
-      for (String lock : heldLocks) {
-        patterns.add(KeyPattern.hashPattern(lock));
-      }
-      lockDigest = (caller == null ? 0 : caller.lockDigest()) + patterns.hashCode();
+    heldLocks = heldLocks == null ? new HeldLocks() : heldLocks;
+    if (held) {
+      heldLocks.addLock(key);
+    } else {
+      heldLocks.removeLock(key);
     }
+    lockDigest = (caller == null ? 0 : caller.lockDigest()) + heldLocks.computeDigest();
   }
 }

@@ -1,51 +1,41 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.util.WeakIdentityMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.raceproof.agent.memory.AttachmentTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks forked for objects that wait in a queue. An object queued several times gets its tasks
- * in order. Thread-safe.
+ * The tasks forked for objects that wait for a worker. An object queued several times gets its
+ * tasks in order. Thread-safe.
  */
 public final class HandOffs {
-  private static final int MAX_TASKS_PER_OBJECT = 4096;
+  /** The tasks of threads that were started and have not run yet. */
+  public static final HandOffs THREADS = new HandOffs();
 
-  private final WeakIdentityMap<Object, Deque<Task>> tasks = new WeakIdentityMap<>();
+  private final AttachmentTable<Task> tasks = new AttachmentTable<>(Task::discard);
 
   public void add(Object element, Task task) {
-    Deque<Task> waiting = tasks.computeIfAbsent(element, key -> new ArrayDeque<>(1));
-    synchronized (waiting) {
-      if (waiting.size() == MAX_TASKS_PER_OBJECT) {
-        waiting.remove();
-      }
-      waiting.add(task);
-    }
+    tasks.addValue(element, task, 0);
   }
 
-  /** Returns true only if no object has a task. */
+  /** Returns true only if {@link #take} would have no effect for any object. */
   public boolean isEmpty() {
-    return tasks.isEmpty();
+    return tasks.isEmpty() && !tasks.hasEvicted();
   }
 
+  /** Pauses the recording if the task of {@code element} may have been evicted. */
   public @Nullable Task take(Object element) {
-    Deque<Task> waiting = tasks.get(element);
-    if (waiting == null) {
-      return null;
+    Task task = tasks.removeOldestValue(element);
+    if (task == null && tasks.claimEviction()) {
+      AgentRuntime.getBackend().pauseRecording();
     }
-    synchronized (waiting) {
-      return waiting.poll();
-    }
+    return task;
   }
 
   /** Undoes the latest {@link #add}, because the queue refused {@code element}. */
   public void cancel(Object element) {
-    Deque<Task> waiting = tasks.get(element);
-    if (waiting != null) {
-      synchronized (waiting) {
-        waiting.pollLast();
-      }
+    Task task = tasks.removeNewestValue(element);
+    if (task != null) {
+      task.discard();
     }
   }
 }

@@ -31,11 +31,16 @@ public final class RootTrace {
     Backend backend = AgentRuntime.getBackend();
     Supplier<Redactor> redactor =
         () -> AgentRuntime.getProcessRedactor().createForEntry(operation.request());
-    Entry entry = Entry.startDetached(Entry.generateTraceId(), endpoint, redactor);
+    Entry entry =
+        Entry.startDetached(
+            Entry.generateTraceId(), endpoint, operation.request().length(), redactor);
     if (backend.isReplay()) {
       Event pending =
           entry.createPendingEvent(withCompletion(operation, Completion.PENDING), messages);
-      entry = Entry.startDetached(backend.admitRootEntry(pending), endpoint, redactor);
+      entry.getTask().discard();
+      entry =
+          Entry.startDetached(
+              backend.admitRootEntry(pending), endpoint, operation.request().length(), redactor);
     }
     return new RootTrace(entry, operation, messages);
   }
@@ -57,6 +62,8 @@ public final class RootTrace {
     if (!idleJob || AgentRuntime.getBackend().isReplay()) {
       getTask().end();
       emitEntry(completion);
+    } else {
+      getTask().discard();
     }
   }
 

@@ -23,19 +23,28 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
   }
 
   void emitEvent(EventKind kind, long endMicros, ContentSource source) {
-    AgentRuntime.getBackend()
-        .emit(
-            new DeferredEvent(startMicros, endMicros, source.estimateBytes(), scope) {
-              @Override
-              public Event createEvent() {
-                EventContent content = source.createContent(scope.getRedactor());
-                if (kind == EventKind.ENTRY) {
-                  scope.releaseEvents();
-                }
-                return Step.this.createEvent(
-                    kind, endMicros, content.operation(), content.accesses(), content.messages());
-              }
-            });
+    Backend backend = AgentRuntime.getBackend();
+    if (scope.isEntrySkipped()
+        || (backend.isSampledOut(startMicros, endMicros)
+            && (kind != EventKind.ENTRY || scope.trySkipEntry()))) {
+      backend.skipEvent(kind, startMicros, endMicros);
+      source.discardContent();
+      return;
+    }
+    backend.emit(
+        new DeferredEvent(
+            startMicros, endMicros, source.estimateBytes() + label.estimateBytes(), scope) {
+          @Override
+          public Event createEvent() {
+            EventContent content = source.createContent(scope.getRedactor());
+            source.discardContent();
+            if (kind == EventKind.ENTRY) {
+              scope.releaseEvents();
+            }
+            return Step.this.createEvent(
+                kind, endMicros, content.operation(), content.accesses(), content.messages());
+          }
+        });
   }
 
   Event createEvent(EventKind kind, long endMicros, Operation operation) {

@@ -1,5 +1,6 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.memory.MemoryAccount.Reservation;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
@@ -20,10 +21,17 @@ public final class Task implements Joinable {
   /** A task that resubmits itself leaves its trace at this depth below the entry. */
   private static final int MAX_FORK_DEPTH = 64;
 
+  /** A task with its clock, its reservation and the wrapper of its function. */
+  private static final long TASK_BYTES = 384;
+
   final EntryScope scope;
   final TaskClock clock;
+  private final @Nullable Reservation reservation;
   private @Nullable ConsumedValues values;
-  private @Nullable List<Runnable> deferredActions;
+  private @Nullable DeferredActions deferredActions;
+  private boolean conditional;
+  private boolean memoryReleased;
+  private volatile boolean hasOperations;
   private volatile List<Release> releases = List.of();
 
   /** Joined work outside this task's branch, which this task's joiners join too. */
@@ -35,6 +43,9 @@ public final class Task implements Joinable {
   Task(EntryScope scope, TaskClock clock) {
     this.scope = scope;
     this.clock = clock;
+    scope.memory.addTask();
+    reservation =
+        scope.memory.reserveBytes(this, TASK_BYTES + (long) Long.BYTES * clock.getBranch().depth());
   }
 
   public long getTraceId() {
@@ -80,16 +91,25 @@ public final class Task implements Joinable {
   public void releaseToEntry() {
     Task entryTask = scope.entryTask;
     if (entryTask != null && entryTask != this) {
-      release().joinInto(entryTask);
+      (canFork() ? release() : Joinable.UNKNOWN).joinInto(entryTask);
     }
   }
 
-  /** Runs {@code action} once both this task and its entry's task have ended. */
-  public void deferUntilEnd(Runnable action) {
+  /**
+   * Runs {@code action} once both this task and its entry's task have ended. Running the result
+   * cancels it.
+   */
+  public Runnable deferUntilEnd(Runnable action) {
+    DeferredActions.Action deferred = new DeferredActions.Action(action);
+    deferAction(deferred);
+    return deferred::cancel;
+  }
+
+  private void deferAction(DeferredActions.Action action) {
     synchronized (this) {
       if (!ended) {
-        deferredActions = deferredActions == null ? new ArrayList<>(2) : deferredActions;
-        deferredActions.add(action);
+        deferredActions = deferredActions == null ? new DeferredActions() : deferredActions;
+        deferredActions.addAction(action);
         return;
       }
     }
@@ -97,7 +117,7 @@ public final class Task implements Joinable {
     if (entryTask == null || entryTask == this) {
       action.run();
     } else {
-      entryTask.deferUntilEnd(action);
+      entryTask.deferAction(action);
     }
   }
 
@@ -115,9 +135,43 @@ public final class Task implements Joinable {
     scope.setLockHeld(key, false);
   }
 
-  /** Takes a step that starts a concurrent task. */
-  public Task fork() {
-    return new Task(scope, TaskClock.startBranch(clock.forkBranch())).skipEntryStep();
+  /** Takes a step that starts a concurrent task. Returns null past the memory budget. */
+  @Nullable Task fork() {
+    hasOperations = true;
+    Task forked = new Task(scope, clock.forkClock()).skipEntryStep();
+    if (forked.reservation == null) {
+      forked.discard();
+      return null;
+    }
+    return forked;
+  }
+
+  /** Takes the step of a command or, if it {@code forks}, of a call. */
+  Label beginOperation(boolean forks) {
+    hasOperations = true;
+    return forks ? clock.forkBranch() : clock.nextLabel();
+  }
+
+  /**
+   * Declares that the task may never run, as after a stage that fails or a timer that is cancelled.
+   */
+  public synchronized void markConditional() {
+    if (!conditional && !memoryReleased) {
+      conditional = true;
+      scope.memory.markTaskConditional();
+    }
+  }
+
+  /** Returns the task's memory to the budget, without making it joinable. Idempotent. */
+  void discard() {
+    synchronized (this) {
+      if (memoryReleased) {
+        return;
+      }
+      memoryReleased = true;
+    }
+    EntryMemory.releaseBytes(reservation);
+    scope.memory.removeTask(conditional, this == scope.entryTask);
   }
 
   /** Returns all work so far, for a joiner that does not wait for this task's end. */
@@ -138,9 +192,10 @@ public final class Task implements Joinable {
       ended = true;
     }
     if (deferredActions != null) {
-      deferredActions.forEach(this::deferUntilEnd);
+      deferredActions.getActions().forEach(this::deferAction);
       deferredActions = null;
     }
+    discard();
   }
 
   @Override
@@ -168,16 +223,25 @@ public final class Task implements Joinable {
     return new Label(releases.get(0).last().path(), latest.unjoined(), latest.inexact());
   }
 
-  void joinBranch(StepPath branch, Label last) {
-    if (!clock.joinBranch(branch, last)) {
-      ByteWriter writer = new ByteWriter(32);
-      last.writeTo(writer);
-      emitRuntimeEvent(
-          EventKind.JOIN, clock.nextLabel(), EventContent.ofRuntimeRecord(writer.toBytes()));
+  void joinRelease(Release release) {
+    StepPath branch = release.branch();
+    // Work without operations passes on only the order of its fork.
+    boolean addsOrder =
+        release.hasOperations() || !new Label(branch, List.of(), false).precedes(clock.peekLabel());
+    if (addsOrder) {
+      hasOperations = true;
+    }
+    if (!clock.joinBranch(branch, release.last())) {
+      Label label = clock.nextLabel();
+      if (addsOrder) {
+        ByteWriter writer = new ByteWriter(32);
+        release.last().writeTo(writer);
+        emitRuntimeEvent(EventKind.JOIN, label, EventContent.ofRuntimeRecord(writer.toBytes()));
+      }
     } else if (this != scope.entryTask
         && !branch.isInside(clock.getBranch())
         && outerJoins.size() < Label.MAX_UNJOINED_COUNT) {
-      outerJoins = appendRelease(outerJoins, branch, last);
+      outerJoins = appendRelease(outerJoins, release);
     }
   }
 
@@ -187,7 +251,10 @@ public final class Task implements Joinable {
     long value =
         backend.isReplay() ? backend.supplyValue(this, source, callerHash, realValue) : realValue;
     synchronized (this) {
-      values = ConsumedValues.appendValue(values, new ConsumedValue(source, callerHash, value));
+      long addedBytes = ConsumedValues.getNextReservationBytes(values);
+      if (addedBytes == 0 || (reservation != null && reservation.tryAddBytes(addedBytes))) {
+        values = ConsumedValues.appendValue(values, new ConsumedValue(source, callerHash, value));
+      }
     }
     return value;
   }
@@ -200,15 +267,14 @@ public final class Task implements Joinable {
 
   /** The values take the branch's last step, so that consuming them shifts no other step. */
   private void closeBranch(StepPath branch, Label last) {
-    releases = appendRelease(releases, branch, last);
+    releases = appendRelease(releases, new Release(scope.traceId, branch, last, hasOperations));
     if (values != null) {
       emitRuntimeEvent(EventKind.VALUES, last, values);
       values = null;
     }
   }
 
-  private List<Release> appendRelease(List<Release> list, StepPath branch, Label last) {
-    Release release = new Release(scope.traceId, branch, last);
+  private static List<Release> appendRelease(List<Release> list, Release release) {
     if (list.size() <= 1) {
       return list.isEmpty() ? List.of(release) : List.of(list.get(0), release);
     }

@@ -9,7 +9,7 @@ final class ThreadContext {
   Activation top;
 
   private ThreadContext() {
-    Task forked = Joins.find(Thread.currentThread()) instanceof Task task ? task : null;
+    Task forked = HandOffs.THREADS.take(Thread.currentThread());
     top = new Activation(this, null, Activation.Kind.WORKER, forked);
   }
 

@@ -27,9 +27,12 @@ public final class Tracer {
 
   /**
    * Returns the current task. Outside any trace, it starts an implicit job if application code is
-   * on the stack, and otherwise returns null.
+   * on the stack, and otherwise returns null. It also returns null while recording is off.
    */
   public static @Nullable Task getOrStartTask() {
+    if (!AgentRuntime.getBackend().isEnabled()) {
+      return null;
+    }
     Activation top = ThreadContext.getCurrent().top;
     Iteration iteration = top.iteration;
     if (iteration != null
@@ -37,9 +40,7 @@ public final class Tracer {
         && !iteration.job().continuesAt(captureSite(iteration.task()))) {
       top.endIteration();
     }
-    if (top.getTask() == null
-        && top.kind != Kind.SUPPRESSED
-        && AgentRuntime.getBackend().isEnabled()) {
+    if (top.getTask() == null && top.kind != Kind.SUPPRESSED) {
       String jobName = SiteCapture.findOutermostMethod();
       if (jobName != null) {
         RootTrace trace = RootTrace.startJob(jobName);
@@ -62,7 +63,7 @@ public final class Tracer {
     ThreadContext.getCurrent().top.forksSuppressed = suppressed;
   }
 
-  /** Forks the current task. Returns null outside any trace. */
+  /** Forks the current task. Returns null outside any trace, or if recording is off. */
   public static @Nullable Task forkCurrentTask() {
     Activation top = ThreadContext.getCurrent().top;
     Task task = top.getTask();
@@ -71,7 +72,7 @@ public final class Tracer {
         top.iteration != null
             && top.iteration.job() != null
             && Thread.currentThread().getName().equals("main");
-    if (task == null || startingUp || !task.canFork()) {
+    if (task == null || startingUp || !task.canFork() || !AgentRuntime.getBackend().isEnabled()) {
       return null;
     }
     return task.fork();

@@ -1,5 +1,7 @@
 package io.raceproof.agent.http;
 
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.memory.MemoryAccount;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
@@ -9,12 +11,18 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the first {@link #MAX_BYTES} of an HTTP body as it is transferred. Thread-safe. */
+/**
+ * Copies the first {@link #MAX_BYTES} of an HTTP body as it is transferred. A body past the memory
+ * budget is dropped, and recorded as truncated. Thread-safe.
+ */
 public final class BodyCapture {
   /** The bound on a request body that the handler ignored and that is still recorded. */
   public static final int MAX_UNREAD_BYTES = 64 << 10;
 
   static final int MAX_BYTES = 1 << 20;
+
+  /** The capacity that the reservation of the exchange covers. */
+  static final int UNRESERVED_BYTES = 512;
 
   private byte[] content = Bytes.EMPTY.unwrap();
   private int length;
@@ -22,6 +30,8 @@ public final class BodyCapture {
   private long expectedLength = -1;
   private boolean ended;
   private boolean overflowed;
+  private boolean frozen;
+  private @Nullable MemoryAccount account;
   private @Nullable Redaction redaction;
 
   /** Redacts a body whose format is not a content encoding. */
@@ -67,11 +77,26 @@ public final class BodyCapture {
 
   /** Discards the content, because the body is transferred again. */
   public synchronized void reset() {
-    content = Bytes.EMPTY.unwrap();
-    length = 0;
+    discardContent();
     ended = false;
     overflowed = false;
     cleanLength = -1;
+  }
+
+  /**
+   * Ends the growth and the reservation, because the event's queue now accounts for the content.
+   */
+  synchronized void freezeContent() {
+    frozen = true;
+    releaseAccount();
+  }
+
+  /** Frees the content, which leaves the body truncated. */
+  synchronized void discardContent() {
+    content = Bytes.EMPTY.unwrap();
+    length = 0;
+    overflowed = true;
+    releaseAccount();
   }
 
   public synchronized boolean isComplete() {
@@ -110,15 +135,42 @@ public final class BodyCapture {
   }
 
   private int reserveBytes(int count) {
-    int kept = Math.min(count, MAX_BYTES - length);
+    int kept = overflowed || frozen ? 0 : Math.min(count, MAX_BYTES - length);
     overflowed |= kept < count;
     if (length + kept > content.length) {
       // A declared length is trusted only as far as a stalled peer cannot waste much memory.
       long capacity = Math.max(2L * content.length, Math.min(expectedLength, MAX_UNREAD_BYTES));
       long limit =
           expectedLength >= length + kept ? Math.min(expectedLength, MAX_BYTES) : MAX_BYTES;
-      content = Arrays.copyOf(content, Math.max(length + kept, (int) Math.min(limit, capacity)));
+      int newCapacity = Math.max(length + kept, (int) Math.min(limit, capacity));
+      if (!tryGrowContent(newCapacity)) {
+        discardContent();
+        return 0;
+      }
     }
     return kept;
+  }
+
+  private boolean tryGrowContent(int capacity) {
+    try {
+      if (capacity > UNRESERVED_BYTES) {
+        account = account == null ? new MemoryAccount(this::discardContent) : account;
+        if (!account.tryReserveOptionalBytes(
+            capacity - Math.max(UNRESERVED_BYTES, content.length))) {
+          AgentRuntime.getBackend().countUnwatched("agent", "body past the memory budget");
+          return false;
+        }
+      }
+      content = Arrays.copyOf(content, capacity);
+      return true;
+    } catch (OutOfMemoryError heapFull) {
+      return false;
+    }
+  }
+
+  private void releaseAccount() {
+    if (account != null) {
+      account.releaseAllBytes();
+    }
   }
 }

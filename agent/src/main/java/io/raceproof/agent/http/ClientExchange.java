@@ -35,6 +35,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   private int status;
   private boolean bodiesAtCallee;
   private boolean finished;
+  private volatile @Nullable Runnable cancelDeferredFinish;
 
   /** What a hook must do once the response's head has arrived. */
   public enum NextAction {
@@ -59,6 +60,11 @@ public final class ClientExchange implements Joinable, ContentSource {
           createOperation(
               head.encodeRequest(headers, HttpBody.AT_CALLEE, Redactor.DISABLED), Bytes.EMPTY));
     }
+  }
+
+  /** Returns what a joiner needs, which retains no header or body. */
+  public Joinable getCall() {
+    return call;
   }
 
   public BodyCapture getRequestBody() {
@@ -118,7 +124,8 @@ public final class ClientExchange implements Joinable, ContentSource {
     Tracer.join(call);
     Task task = Tracer.getCurrentTask();
     if (capturesBody && task != null) {
-      task.deferUntilEnd(this::finish); // The application may never read the body.
+      // The application may never read the body.
+      cancelDeferredFinish = task.deferUntilEnd(this::finish);
     }
     return capturesBody;
   }
@@ -152,11 +159,19 @@ public final class ClientExchange implements Joinable, ContentSource {
     finished = true;
     outcome = completion;
     try {
+      Runnable cancellation = cancelDeferredFinish;
+      if (cancellation != null) {
+        cancellation.run();
+      }
+      if (bodiesAtCallee) {
+        discardContent();
+      }
+      requestBody.freezeContent();
+      responseBody.freezeContent();
       call.finish(this);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       // Stream wrappers call this method outside any advice.
-      AgentRuntime.getBackend()
-          .reportHookFailure("http", "call failed: " + failure.getClass().getName());
+      AgentRuntime.getBackend().reportFailure("http", failure);
     }
   }
 
@@ -174,6 +189,12 @@ public final class ClientExchange implements Joinable, ContentSource {
           new RecordedResponse(status, headers, getBody(responseBody, headers, redactor)).encode();
     }
     return new EventContent(createOperation(request, response));
+  }
+
+  @Override
+  public void discardContent() {
+    requestBody.discardContent();
+    responseBody.discardContent();
   }
 
   @Override

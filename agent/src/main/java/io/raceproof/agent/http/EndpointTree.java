@@ -1,9 +1,10 @@
 package io.raceproof.agent.http;
 
+import io.raceproof.agent.memory.BoundedCache;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.KeyPattern;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Bounds the number of inferred endpoints when ids are words, as in {@code /carts/ann}. Once a
@@ -13,15 +14,17 @@ import java.util.concurrent.ConcurrentHashMap;
 final class EndpointTree {
   private static final int MAX_FIRST_SEGMENT_COUNT = 1024;
   private static final int MAX_SEGMENT_COUNT = 32;
-  private static final int MAX_NODE_COUNT = 16_384;
+  private static final int MAX_NODE_COUNT = 8192;
   private static final int MAX_DEPTH = 16;
 
   private final Node root = new Node();
-  private final Map<String, String> generalizedPaths = new ConcurrentHashMap<>();
+  private final BoundedCache<String, String> generalizedPaths = new BoundedCache<>();
   private int nodeCount;
 
   private static final class Node {
-    final Map<String, Node> children = new HashMap<>();
+    /** By the segment's hash, so that a node's size does not depend on the request. */
+    final Map<Long, Node> children = new HashMap<>(2);
+
     boolean holdsIds;
 
     int countDescendants() {
@@ -42,23 +45,20 @@ final class EndpointTree {
     Node node = root;
     for (int index = 1; index < Math.min(segments.length, MAX_DEPTH); index++) {
       String segment = generalizeSegment(node, segments[index]);
-      if (!node.children.containsKey(segment)) {
+      if (!node.children.containsKey(Hashing.hashText(segment))) {
         nodeCount++;
       }
-      node = node.children.computeIfAbsent(segment, unused -> new Node());
+      node = node.children.computeIfAbsent(Hashing.hashText(segment), unused -> new Node());
       generalized.append('/').append(segment);
     }
-    if (generalizedPaths.size() >= MAX_NODE_COUNT) {
-      generalizedPaths.clear();
-    }
-    generalizedPaths.put(pattern, generalized.toString());
-    return generalized.toString();
+    return generalizedPaths.put(
+        pattern, generalized.toString(), 2L * (pattern.length() + generalized.length()));
   }
 
   private String generalizeSegment(Node parent, String segment) {
     int limit = parent == root ? MAX_FIRST_SEGMENT_COUNT : MAX_SEGMENT_COUNT;
     boolean full = parent.children.size() >= limit || nodeCount >= MAX_NODE_COUNT;
-    if (full && !parent.holdsIds && !parent.children.containsKey(segment)) {
+    if (full && !parent.holdsIds && !parent.children.containsKey(Hashing.hashText(segment))) {
       nodeCount -= parent.countDescendants();
       parent.children.clear();
       parent.holdsIds = true;

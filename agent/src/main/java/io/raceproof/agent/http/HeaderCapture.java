@@ -68,7 +68,12 @@ public final class HeaderCapture {
   public static HeaderCapture wrap(Map<String, List<String>> headers) {
     HeaderCapture capture = new HeaderCapture();
     capture.wrapped = headers;
-    capture.sizeBytes = TYPICAL_HEADER_COUNT * BYTES_PER_HEADER;
+    for (List<String> values : headers.values()) {
+      for (int index = 0; index < values.size(); index++) {
+        capture.sizeBytes +=
+            BYTES_PER_HEADER + Objects.requireNonNullElse(values.get(index), "").length();
+      }
+    }
     return capture;
   }
 

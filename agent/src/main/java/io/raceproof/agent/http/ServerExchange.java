@@ -51,7 +51,12 @@ public final class ServerExchange implements ContentSource {
     HeaderCapture headers = head.headers();
     String context = headers.getContext();
     callerInstrumented = context != null;
-    entry = Entry.startRequest(context, head.inferEndpoint(), this::createRedactor);
+    entry =
+        Entry.startRequest(
+            context,
+            head.inferEndpoint(),
+            head.estimateExchangeBytes(null) + BodyCapture.UNRESERVED_BYTES,
+            this::createRedactor);
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
   }
 
@@ -120,11 +125,12 @@ public final class ServerExchange implements ContentSource {
     finished = true;
     try {
       responseBody.markEnd();
+      requestBody.freezeContent();
+      responseBody.freezeContent();
       entry.finish(this);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       // Stream wrappers call this method outside any advice.
-      AgentRuntime.getBackend()
-          .reportHookFailure("http", "entry failed: " + failure.getClass().getName());
+      AgentRuntime.getBackend().reportFailure("http", failure);
     }
   }
 
@@ -144,6 +150,12 @@ public final class ServerExchange implements ContentSource {
     Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
     return new EventContent(
         new Operation(Protocol.HTTP, head.target(), request, response, completion));
+  }
+
+  @Override
+  public void discardContent() {
+    requestBody.discardContent();
+    responseBody.discardContent();
   }
 
   @Override

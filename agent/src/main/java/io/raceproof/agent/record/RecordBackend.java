@@ -2,36 +2,35 @@ package io.raceproof.agent.record;
 
 import io.raceproof.agent.AgentSettings;
 import io.raceproof.agent.context.Backend;
+import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.emitter.Emitter;
 import io.raceproof.emitter.EmitterSettings;
 import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
-import io.raceproof.protocol.concurrent.DaemonThreads;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** Record mode: hands events to the emitter, and never blocks. Thread-safe. */
 public final class RecordBackend implements Backend {
-  private static final long KILL_SWITCH_POLL_NANOS = 200_000_000;
 
   private final Origin origin;
   private final Emitter emitter;
   private final EventBuffer buffer;
-  private volatile boolean enabled = true;
+  private final RecordingSwitch recording;
   private volatile boolean exiting;
 
   private RecordBackend(Origin origin, Emitter emitter) {
     this.origin = origin;
     this.emitter = emitter;
     buffer = emitter.getBuffer();
+    AgentMemory.setBudget(buffer.getBudget());
+    recording = RecordingSwitch.start(buffer, AgentSettings.getKillSwitchFile());
   }
 
   public static RecordBackend start(Origin origin) throws IOException {
@@ -45,17 +44,10 @@ public final class RecordBackend implements Backend {
                 origin,
                 collectors,
                 AgentSettings.getCredentialsDirectory(),
-                EmitterSettings.DEFAULT_BUFFER_BYTES));
+                AgentMemory.BUDGET_BYTES));
     // The JVM skips the phase that ends in shutDown() unless some hook is registered.
     Runtime.getRuntime().addShutdownHook(new Thread("raceproof-shutdown"));
-    RecordBackend backend = new RecordBackend(origin, emitter);
-    Path killSwitchFile = AgentSettings.getKillSwitchFile();
-    if (killSwitchFile != null) {
-      backend.enabled = !Files.exists(killSwitchFile);
-      DaemonThreads.startThread(
-          "raceproof-kill-switch", () -> backend.watchKillSwitch(killSwitchFile));
-    }
-    return backend;
+    return new RecordBackend(origin, emitter);
   }
 
   @Override
@@ -70,7 +62,12 @@ public final class RecordBackend implements Backend {
 
   @Override
   public void emit(DeferredEvent event) {
-    buffer.emitEvent(event);
+    try {
+      buffer.emitEvent(event);
+    } catch (VirtualMachineError failure) {
+      buffer.recordLoss(event);
+      reportFailure("agent", failure);
+    }
   }
 
   @Override
@@ -92,7 +89,39 @@ public final class RecordBackend implements Backend {
 
   @Override
   public boolean isEnabled() {
-    return enabled;
+    return recording.isEnabled();
+  }
+
+  @Override
+  public void pauseRecording() {
+    recording.pauseRecording(Gap.Cause.BUFFER_FULL);
+    countUnwatched("agent", "operation past the memory budget");
+  }
+
+  @Override
+  public void reportLoss(Gap.Cause cause) {
+    long nowMicros = getClock().readMicros();
+    buffer.recordGap(cause, nowMicros, nowMicros);
+  }
+
+  @Override
+  public boolean isSampledOut(long startMicros, long endMicros) {
+    return buffer.isSampledOut(startMicros, endMicros);
+  }
+
+  @Override
+  public void skipEvent(EventKind kind, long startMicros, long endMicros) {
+    buffer.skipEvent(kind, startMicros, endMicros);
+  }
+
+  @Override
+  public void reportFailure(String library, Throwable failure) {
+    if (failure instanceof VirtualMachineError) {
+      recording.pauseRecording(Gap.Cause.HOOK_FAILURE);
+    } else {
+      reportLoss(Gap.Cause.HOOK_FAILURE);
+    }
+    Backend.super.reportFailure(library, failure);
   }
 
   @Override
@@ -106,19 +135,5 @@ public final class RecordBackend implements Backend {
    */
   private static void awaitExit() {
     new Semaphore(0).acquireUninterruptibly();
-  }
-
-  /** Reports each disabled interval as a gap in advance, so that no seal covers it. */
-  private void watchKillSwitch(Path file) {
-    while (!Thread.currentThread().isInterrupted()) {
-      boolean disabled = Files.exists(file);
-      if (disabled || !enabled) {
-        long nowMicros = getClock().readMicros();
-        buffer.recordGap(
-            Gap.Cause.DISABLED, nowMicros, nowMicros + 2 * KILL_SWITCH_POLL_NANOS / 1000);
-      }
-      enabled = !disabled;
-      LockSupport.parkNanos(KILL_SWITCH_POLL_NANOS);
-    }
   }
 }

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.emitter.DeferredEvent;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
@@ -111,6 +112,11 @@ public final class ReplayBackend implements Backend {
   @Override
   public void reportHookFailure(String library, String description) {
     host.sendMessage(new AgentMessage.HookFailed(library, description));
+  }
+
+  @Override
+  public void reportLoss(Gap.Cause cause) {
+    reportHookFailure("agent", "an operation is too large to record");
   }
 
   @Override

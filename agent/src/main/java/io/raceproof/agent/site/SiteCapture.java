@@ -1,5 +1,6 @@
 package io.raceproof.agent.site;
 
+import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
 import java.lang.instrument.Instrumentation;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteCapture {
   private static final int MAX_FRAME_COUNT = 8;
-  private static final int MAX_CACHED_SITE_COUNT = 8192;
+  private static final long SITE_BYTES = 96;
+  private static final long FRAME_BYTES = 40;
 
   /** Frames outside these classes belong to whichever thread happened to run the task. */
   private static final String[] TASK_BOUNDARIES = {
@@ -36,10 +37,10 @@ public final class SiteCapture {
       Pattern.compile("(.+)\\$\\$(?:EnhancerBy)?SpringCGLIB\\$\\$\\w+");
 
   private final String service;
-  private final Map<String, Site> entrySites = new ConcurrentHashMap<>();
+  private final BoundedCache<String, Site> entrySites = new BoundedCache<>();
 
-  private final Map<Long, ResolvedStack> stacks = new ConcurrentHashMap<>();
-  private final Map<Long, SitePrediction> predictions = new ConcurrentHashMap<>();
+  private final BoundedCache<Long, ResolvedStack> stacks = new BoundedCache<>();
+  private final BoundedCache<Long, SitePrediction> predictions = new BoundedCache<>();
   private final StackWeaver weaver;
 
   /** Makes methods maintain a {@link CallPath}. */
@@ -80,7 +81,8 @@ public final class SiteCapture {
     Site site = entrySites.get(endpoint);
     return site != null
         ? site
-        : putBounded(entrySites, endpoint, Site.of(service, endpoint, List.of()));
+        : entrySites.put(
+            endpoint, Site.of(service, endpoint, List.of()), SITE_BYTES + endpoint.length());
   }
 
   /**
@@ -100,7 +102,7 @@ public final class SiteCapture {
     }
     ResolvedStack stack = resolveStack(entrySite);
     if (prediction == null) {
-      prediction = putBounded(predictions, key, new SitePrediction(stack.site));
+      prediction = predictions.put(key, new SitePrediction(stack.site), estimateBytes(stack.site));
     }
     // With another hash, the stack has an application frame that the call path does not cover.
     prediction.checkSite(stack.callPathHash == path.getHash() ? stack.site : null);
@@ -119,10 +121,10 @@ public final class SiteCapture {
               entrySite.endpoint(),
               frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT)));
       stack =
-          putBounded(
-              stacks,
+          stacks.put(
               key,
-              new ResolvedStack(site, CallPath.computeHash(resolveFrames(backtrace, false))));
+              new ResolvedStack(site, CallPath.computeHash(resolveFrames(backtrace, false))),
+              estimateBytes(site));
     }
     if (stack.captureCount < WEAVING_THRESHOLD && ++stack.captureCount >= WEAVING_THRESHOLD) {
       weaver.weaveCurrentStack(predictions::clear);
@@ -185,11 +187,7 @@ public final class SiteCapture {
     return CodeOwner.isStableApplicationClass(target) ? target : null;
   }
 
-  private static <K, V> V putBounded(Map<K, V> cache, K key, V value) {
-    if (cache.size() >= MAX_CACHED_SITE_COUNT) {
-      cache.clear();
-    }
-    cache.put(key, value);
-    return value;
+  private static long estimateBytes(Site site) {
+    return SITE_BYTES + site.endpoint().length() + FRAME_BYTES * site.frames().size();
   }
 }

@@ -1,8 +1,5 @@
 package io.raceproof.agent.util;
 
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
-import java.lang.ref.WeakReference;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WeakIdentityMap<K, V> {
   private final ConcurrentHashMap<Object, V> entries = new ConcurrentHashMap<>();
-  private final ReferenceQueue<Object> collectedKeys = new ReferenceQueue<>();
 
   public @Nullable V get(K key) {
-    return entries.isEmpty() ? null : entries.get(new LookupKey(key));
+    return entries.isEmpty() ? null : entries.get(WeakKey.createLookupKey(key));
   }
 
   public boolean isEmpty() {
@@ -24,8 +20,8 @@ public final class WeakIdentityMap<K, V> {
   }
 
   public void put(K key, V value) {
-    removeCollectedKeys();
-    entries.put(new WeakKey(key, collectedKeys), value);
+    WeakKey.cleanUpSome();
+    entries.put(new EntryKey(key), value);
   }
 
   /** Returns the key's value. Under contention {@code factory} may run more than once. */
@@ -34,57 +30,24 @@ public final class WeakIdentityMap<K, V> {
     if (present != null) {
       return present;
     }
-    removeCollectedKeys();
+    WeakKey.cleanUpSome();
     V created = factory.apply(key);
-    present = entries.putIfAbsent(new WeakKey(key, collectedKeys), created);
+    present = entries.putIfAbsent(new EntryKey(key), created);
     return present == null ? created : present;
   }
 
   public @Nullable V remove(K key) {
-    return entries.isEmpty() ? null : entries.remove(new LookupKey(key));
+    return entries.isEmpty() ? null : entries.remove(WeakKey.createLookupKey(key));
   }
 
-  private void removeCollectedKeys() {
-    for (Reference<?> key = collectedKeys.poll(); key != null; key = collectedKeys.poll()) {
-      entries.remove(key);
-    }
-  }
-
-  private static final class WeakKey extends WeakReference<Object> {
-    private final int hash;
-
-    WeakKey(Object key, ReferenceQueue<Object> queue) {
-      super(key, queue);
-      hash = System.identityHashCode(key);
+  private final class EntryKey extends WeakKey {
+    EntryKey(Object key) {
+      super(key);
     }
 
     @Override
-    public int hashCode() {
-      return hash;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      Object key = get();
-      return other == this || (key != null && other instanceof WeakKey weak && weak.refersTo(key));
-    }
-  }
-
-  private static final class LookupKey {
-    private final Object key;
-
-    LookupKey(Object key) {
-      this.key = key;
-    }
-
-    @Override
-    public int hashCode() {
-      return System.identityHashCode(key);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof WeakKey weak && weak.refersTo(key);
+    protected void cleanUp() {
+      entries.remove(this);
     }
   }
 }

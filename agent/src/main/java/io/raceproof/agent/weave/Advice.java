@@ -15,10 +15,16 @@ public final class Advice {
   /** Runs before the method's body. By default its result becomes the invocation's state. */
   @Target(ElementType.METHOD)
   public @interface Before {
-    /** Binary names of the classes that declare the method. Subclasses are not matched. */
+    /**
+     * Binary names of the classes that declare the method. Subclasses are not matched. One {@code
+     * *} stands for any text.
+     */
     String[] type();
 
-    /** Method names, each with an optional descriptor prefix, such as {@code write([BII)}. */
+    /**
+     * Method names, each with an optional descriptor prefix, such as {@code write([BII)}. A final
+     * {@code *} stands for the rest of a name.
+     */
     String[] method();
 
     /** Whether a version of the library may lack the method without turning the hook off. */
@@ -58,6 +64,27 @@ public final class Advice {
 
     boolean optional() default false;
   }
+
+  /**
+   * Runs in place of a public instance method. The advice returns null to let the body run, or else
+   * the method's result, with {@link BridgeSupport#NULL_RESULT} for null and void.
+   */
+  @Target(ElementType.METHOD)
+  public @interface Instead {
+    String[] type();
+
+    String[] method();
+
+    boolean optional() default false;
+  }
+
+  /** All arguments, boxed in a new array. */
+  @Target(ElementType.PARAMETER)
+  public @interface Arguments {}
+
+  /** The instrumented method's name and parameter descriptors, such as {@code write([BII)}. */
+  @Target(ElementType.PARAMETER)
+  public @interface MethodSignature {}
 
   /** The receiver. Not available before a constructor. */
   @Target(ElementType.PARAMETER)

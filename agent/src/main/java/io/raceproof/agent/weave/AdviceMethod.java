@@ -19,6 +19,7 @@ final class AdviceMethod {
     BEFORE,
     REPLACE_ARGUMENT,
     SKIP_BODY,
+    INSTEAD,
     AT_CALL,
     AFTER
   }
@@ -30,7 +31,9 @@ final class AdviceMethod {
     STATE,
     RETURN,
     THROWN,
-    METHOD_NAME
+    METHOD_NAME,
+    METHOD_SIGNATURE,
+    ARGUMENTS
   }
 
   /** Where one parameter's value comes from. */
@@ -40,11 +43,12 @@ final class AdviceMethod {
   final String name;
   final String descriptor;
   final Role role;
-  final List<String> types;
+
   final boolean optional;
   final int replacedArgument;
   final String calledMethod;
   final List<Binding> bindings = new ArrayList<>();
+  private final List<String> types;
   private final List<String> methodPatterns;
 
   private AdviceMethod(String owner, MethodNode method, AnnotationNode annotation) {
@@ -60,6 +64,8 @@ final class AdviceMethod {
       role = Role.AT_CALL;
     } else if (getSimpleName(annotation).equals("After")) {
       role = Role.AFTER;
+    } else if (getSimpleName(annotation).equals("Instead")) {
+      role = Role.INSTEAD;
     } else if (replacedArgument >= 0) {
       role = Role.REPLACE_ARGUMENT;
     } else {
@@ -88,10 +94,27 @@ final class AdviceMethod {
     return type.getSort() >= Type.ARRAY ? OBJECT : type;
   }
 
+  boolean matchesType(String className) {
+    for (String pattern : types) {
+      if (matchesWildcard(pattern, className)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean matchesWildcard(String pattern, String name) {
+    int index = pattern.indexOf('*');
+    return index < 0
+        ? pattern.equals(name)
+        : name.regionMatches(0, pattern, 0, index) && name.endsWith(pattern.substring(index + 1));
+  }
+
   boolean matches(String methodName, String methodDescriptor) {
     for (String pattern : methodPatterns) {
-      if (pattern.startsWith(methodName)
-          && methodDescriptor.startsWith(pattern.substring(methodName.length()))) {
+      if (matchesWildcard(pattern, methodName)
+          || (pattern.startsWith(methodName)
+              && methodDescriptor.startsWith(pattern.substring(methodName.length())))) {
         return true;
       }
     }
@@ -153,6 +176,8 @@ final class AdviceMethod {
       case "This" -> new Binding(Source.THIS, -1, "", type);
       case "Argument" -> new Binding(Source.ARGUMENT, getValue(annotation, "value", 0), "", type);
       case "Field" -> new Binding(Source.FIELD, -1, getValue(annotation, "value", ""), type);
+      case "Arguments" -> new Binding(Source.ARGUMENTS, -1, "", type);
+      case "MethodSignature" -> new Binding(Source.METHOD_SIGNATURE, -1, "", type);
       case "State" -> new Binding(Source.STATE, -1, "", type);
       case "Return" -> new Binding(Source.RETURN, -1, "", type);
       case "Thrown" -> new Binding(Source.THROWN, -1, "", type);

@@ -1,9 +1,13 @@
 package io.raceproof.agent.weave;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The entry points of generated bridge classes. Thread-safe once the weaver is installed. */
 public final class BridgeSupport {
+  /** See {@link Advice.Instead}. */
+  public static final Object NULL_RESULT = new Object();
+
   private static InstalledHook[] hooks = {};
 
   /** While it is false, advice calls read no per-hook state. */
@@ -32,5 +36,9 @@ public final class BridgeSupport {
       throw Objects.requireNonNull(failure.getCause());
     }
     hooks[hookId].reportFailure(failure);
+  }
+
+  public static @Nullable Object unmaskNull(Object result) {
+    return result == NULL_RESULT ? null : result;
   }
 }

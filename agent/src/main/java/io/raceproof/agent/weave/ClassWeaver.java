@@ -71,7 +71,10 @@ final class ClassWeaver extends ClassVisitor {
       int access, String name, String descriptor, MethodVisitor output) {
     List<AdviceMethod> matching = new ArrayList<>();
     for (AdviceMethod advice : adviceMethods) {
+      boolean publicInstance =
+          (access & (Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC)) == Opcodes.ACC_PUBLIC;
       if ((access & SKIPPED_METHODS) == 0
+          && (publicInstance || advice.role != AdviceMethod.Role.INSTEAD)
           && ((access & Opcodes.ACC_BRIDGE) == 0
               ? advice.matches(name, descriptor)
               : advice.matchesExactly(name, descriptor))) {

@@ -45,7 +45,7 @@ final class InstalledHook {
       if (className.startsWith(prefix)) {
         List<AdviceMethod> matching = new ArrayList<>();
         for (AdviceMethod advice : getAdviceMethods()) {
-          if (advice.types.contains(className)) {
+          if (advice.matchesType(className)) {
             matching.add(advice);
           }
         }
@@ -88,13 +88,14 @@ final class InstalledHook {
   }
 
   void reportFailure(Throwable failure) {
-    if (failureLogged.compareAndSet(false, true)) {
-      AgentLog.logFailure("advice of hook " + hook.library() + " failed", failure);
-    }
     if (failure instanceof LinkageError) {
       disable(failure.toString());
     } else {
-      unwatched.reportHookFailure(hook.library(), "advice failed: " + failure.getClass().getName());
+      unwatched.reportFailure(hook.library(), failure);
+    }
+    // Logging needs heap and stack.
+    if (!(failure instanceof VirtualMachineError) && failureLogged.compareAndSet(false, true)) {
+      AgentLog.logFailure("advice of hook " + hook.library() + " failed", failure);
     }
   }
 

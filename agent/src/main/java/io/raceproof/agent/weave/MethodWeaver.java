@@ -121,11 +121,21 @@ final class MethodWeaver {
     if (advice.role == Role.REPLACE_ARGUMENT) {
       convertValue(result, argumentTypes[advice.replacedArgument]);
       code.storeArg(advice.replacedArgument);
-    } else if (advice.role == Role.SKIP_BODY) {
+    } else if (advice.role == Role.SKIP_BODY || advice.role == Role.INSTEAD) {
       Label proceed = new Label();
       code.dup();
       code.ifNull(proceed);
-      convertValue(result, returnType);
+      if (advice.role == Role.INSTEAD) {
+        fragment.visitMethodInsn(
+            Opcodes.INVOKESTATIC,
+            Type.getInternalName(BridgeSupport.class),
+            "unmaskNull",
+            "(Ljava/lang/Object;)Ljava/lang/Object;",
+            false);
+      }
+      if (returnType.getSort() != Type.VOID) {
+        convertValue(result, returnType);
+      }
       code.returnValue();
       code.mark(proceed);
       List<Object> locals = getReceiverLocals();
@@ -188,6 +198,9 @@ final class MethodWeaver {
       switch (binding.source()) {
         case THIS -> code.loadThis();
         case METHOD_NAME -> code.push(method.name);
+        case METHOD_SIGNATURE ->
+            code.push(method.name + method.desc.substring(0, method.desc.indexOf(')') + 1));
+        case ARGUMENTS -> loadArguments();
         case ARGUMENT -> {
           actual = argumentTypes[binding.argumentIndex()];
           Integer copySlot = argumentCopySlots.get(binding.argumentIndex());
@@ -216,6 +229,18 @@ final class MethodWeaver {
       convertValue(actual, expected);
     }
     invokeBridge(advice);
+  }
+
+  private void loadArguments() {
+    code.push(argumentTypes.length);
+    code.newArray(AdviceMethod.OBJECT);
+    for (int index = 0; index < argumentTypes.length; index++) {
+      code.dup();
+      code.push(index);
+      code.loadArg(index);
+      code.valueOf(argumentTypes[index]);
+      code.arrayStore(AdviceMethod.OBJECT);
+    }
   }
 
   private void invokeBridge(AdviceMethod advice) {

@@ -9,4 +9,20 @@ public interface UnwatchedCounter {
   default void reportHookFailure(String library, String description) {
     countUnwatched(library, description);
   }
+
+  /**
+   * Reports that code of the hook for {@code library} threw {@code failure}. Never throws, even on
+   * a full heap.
+   */
+  default void reportFailure(String library, Throwable failure) {
+    try {
+      reportHookFailure(
+          library,
+          failure instanceof LinkageError
+              ? "unsupported version: " + failure
+              : "recording failed: " + failure.getClass().getName());
+    } catch (VirtualMachineError ignored) {
+      // Only the description is lost.
+    }
+  }
 }

@@ -24,18 +24,29 @@ public final class Zstd {
   private static final int MAX_BLOCK_BYTES = 128 << 10;
   private static final int MIN_COMPRESSED_BYTES = 64;
 
+  private static boolean loadAttempted;
+  private static @Nullable Method compressMethod;
+
   private Zstd() {}
 
-  /** Loaded on first use, which the empty batches of an idle service are not. */
-  private static final class Library {
-    static final @Nullable Method COMPRESS = loadLibrary();
+  /**
+   * Loads on first use, which the empty batches of an idle service are not, and again after a full
+   * heap.
+   */
+  private static synchronized @Nullable Method getCompressMethod() {
+    if (!loadAttempted) {
+      compressMethod = loadLibrary();
+      loadAttempted = true;
+    }
+    return compressMethod;
   }
 
   public static byte[] compress(byte[] content, int level) {
     try {
-      return content.length < MIN_COMPRESSED_BYTES || Library.COMPRESS == null
+      Method compress = content.length < MIN_COMPRESSED_BYTES ? null : getCompressMethod();
+      return compress == null
           ? createRawFrame(content)
-          : (byte[]) Library.COMPRESS.invoke(null, content, level);
+          : (byte[]) compress.invoke(null, content, level);
     } catch (ReflectiveOperationException failure) {
       return createRawFrame(content);
     }

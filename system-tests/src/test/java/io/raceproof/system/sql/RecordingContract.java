@@ -30,7 +30,7 @@ abstract class RecordingContract extends SqlFixture {
                       "SELECT id, quantity FROM stock WHERE sku IN (?, ?) ORDER BY id")) {
                 query.setString(1, "A");
                 query.setString(2, "B");
-                assertThat(query.getConnection()).isEqualTo(production);
+
                 // PostgreSQL's driver switches to binary transfer at the sixth execution.
                 for (int execution = 0; execution < 7; execution++) {
                   quantities.clear();

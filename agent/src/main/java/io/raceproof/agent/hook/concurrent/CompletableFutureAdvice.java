@@ -7,8 +7,10 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /** Runs each stage's function as a task forked where the stage was declared. */
 final class CompletableFutureAdvice {
@@ -116,21 +118,32 @@ final class CompletableFutureAdvice {
 
   @After(type = FUTURE, method = "allOf")
   static void attachAll(@Return Object future, @Argument(0) Object[] sources) {
-    if (sources.length > 0 && Tracer.getCurrentTask() != null) {
-      Joins.attach(future, new Stage(null, sources));
+    Task task = Tracer.getCurrentTask();
+    if (sources.length > 0 && task != null) {
+      Joins.attach(future, Stage.combineFutures(task, sources));
     }
   }
 
   @After(type = FUTURE, method = "uniCopyStage")
   static void attachCopy(@Return Object copy, @Argument(0) Object source) {
-    Joinable work = Joins.find(source);
-    if (work != null) {
-      Joins.attach(copy, work);
+    Task task = Tracer.getCurrentTask();
+    if (task != null) {
+      for (Joinable work : Joins.findWork(task, source)) {
+        Joins.attach(copy, work);
+      }
     }
   }
 
+  /** A pool's queue and an application's executor must get the command itself. */
   @Before(type = FUTURE + "$DelayedExecutor", method = "execute", replaceArgument = 0)
-  static Object wrapDelayed(@Argument(0) Object command) {
-    return Forked.wrapUnary(command);
+  static Object wrapDelayed(@Field("executor") Object executor, @Argument(0) Runnable command) {
+    boolean visible =
+        executor.getClass().getClassLoader() != null
+            || executor.getClass() == ThreadPoolExecutor.class;
+    if (!visible) {
+      return Forked.wrapUnary(command);
+    }
+    ExecutorAdvice.forkCommand(command);
+    return command;
   }
 }

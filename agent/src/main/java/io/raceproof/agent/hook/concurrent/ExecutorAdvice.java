@@ -24,8 +24,9 @@ final class ExecutorAdvice {
   private static final String POOL = PACKAGE + "ThreadPoolExecutor";
   private static final String FORK_JOIN_TASK = "(Ljava/util/concurrent/ForkJoinTask;)";
   private static final HandOffs QUEUED = new HandOffs();
+  private static final HandOffs SUBTASKS = new HandOffs();
 
-  record Execution(Stage stage, Activation activation) {}
+  record Execution(Task task, Activation activation) {}
 
   private ExecutorAdvice() {}
 
@@ -58,7 +59,8 @@ final class ExecutorAdvice {
     boolean parallelStream = subtask.getClass().getName().startsWith("java.util.stream.");
     Task task = parallelStream ? Tracer.forkCurrentTask() : Forked.forkFor(subtask);
     if (task != null) {
-      Joins.attach(subtask, new Stage(task));
+      Joins.attach(subtask, task);
+      SUBTASKS.add(subtask, task);
     }
   }
 
@@ -78,7 +80,8 @@ final class ExecutorAdvice {
       type = {PACKAGE + "RecursiveTask", PACKAGE + "RecursiveAction", PACKAGE + "CountedCompleter"},
       method = "exec")
   static @Nullable Execution enterSubtask(@This Object subtask) {
-    return Joins.find(subtask) instanceof Stage stage ? new Execution(stage, stage.enter()) : null;
+    Task task = SUBTASKS.take(subtask);
+    return task == null ? null : new Execution(task, Tracer.activateWorker(task));
   }
 
   @After(
@@ -88,7 +91,7 @@ final class ExecutorAdvice {
       @State @Nullable Execution execution, @Thrown @Nullable Throwable failure) {
     if (execution != null) {
       execution.activation.close();
-      execution.stage.exit(null);
+      execution.task.end();
     }
   }
 }

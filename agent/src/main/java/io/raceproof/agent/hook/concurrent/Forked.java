@@ -81,6 +81,19 @@ public class Forked {
     }
   }
 
+  /** Returns the task of {@code function}, if that was wrapped. */
+  static @Nullable Task findTask(Object function) {
+    return function instanceof Forked forked && forked.stage != null
+        ? forked.stage.getTask()
+        : null;
+  }
+
+  /** A future's description includes its function's. */
+  @Override
+  public final String toString() {
+    return function.toString();
+  }
+
   final Activation enter() {
     return stage == null ? Tracer.activateWorker(null) : stage.enter();
   }

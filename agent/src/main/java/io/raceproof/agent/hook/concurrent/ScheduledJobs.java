@@ -33,7 +33,15 @@ public final class ScheduledJobs {
   /** Returns {@code body} as a job, as a task forked from the current one, or unchanged. */
   static Runnable wrapDelayed(Runnable body, long delayNanos) {
     boolean forked = isInsideRequest() && delayNanos <= MAX_FORK_DELAY_NANOS;
-    return forked ? (Runnable) Forked.wrapUnary(body) : wrapJob(body, false);
+    if (!forked) {
+      return wrapJob(body, false);
+    }
+    Task task = Forked.forkFor(body);
+    if (task == null) {
+      return body;
+    }
+    task.markConditional();
+    return Forked.bind(body, task);
   }
 
   static Runnable wrapJob(Runnable body, boolean periodic) {

@@ -1,7 +1,8 @@
 package io.raceproof.agent.hook.concurrent;
 
+import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.JobRunnable;
-import io.raceproof.agent.context.Joins;
+import io.raceproof.agent.context.Task;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.AtCall;
 import io.raceproof.agent.weave.Advice.Before;
@@ -15,6 +16,8 @@ final class SchedulerAdvice {
       "java.util.concurrent.ScheduledThreadPoolExecutor$ScheduledFutureTask";
   private static final String CONSTRUCTOR =
       "<init>(Ljava/util/concurrent/ScheduledThreadPoolExecutor;Ljava/lang/Runnable;Ljava/lang/Object;";
+
+  private static final HandOffs TIMER_TASKS = new HandOffs();
 
   private SchedulerAdvice() {}
 
@@ -39,7 +42,10 @@ final class SchedulerAdvice {
     if (wrapped instanceof JobRunnable job) {
       ScheduledJobs.setTimerJobName(body, job.name());
     } else {
-      Forked.attach(body, wrapped);
+      Task task = Forked.findTask(wrapped);
+      if (task != null) {
+        TIMER_TASKS.add(body, task);
+      }
     }
   }
 
@@ -49,7 +55,7 @@ final class SchedulerAdvice {
     Runnable wrapped =
         jobName != null
             ? new JobRunnable(jobName, body)
-            : new Forked.Unary(body, (Stage) Joins.find(body));
+            : Forked.bind(body, TIMER_TASKS.take(body));
     return new TimerTask() {
       @Override
       public void run() {

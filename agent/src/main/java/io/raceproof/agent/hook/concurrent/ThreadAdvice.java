@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.concurrent;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
@@ -27,6 +28,7 @@ final class ThreadAdvice {
             : null;
     if (task != null) {
       Joins.attach(thread, task);
+      HandOffs.THREADS.add(thread, task);
     }
   }
 
@@ -41,7 +43,7 @@ final class ThreadAdvice {
     if (!thread.getClass().getName().equals(VIRTUAL_THREAD)) {
       return body;
     }
-    return Forked.bind(body, Joins.find(thread) instanceof Task task ? task : null);
+    return Forked.bind(body, HandOffs.THREADS.take(thread));
   }
 
   @After(type = THREAD, method = "join")

@@ -112,7 +112,7 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     public void onClose(Status status, Metadata trailers) {
       try (Activation ignored = activateTask()) {
         runGuarded(LIBRARY, () -> endExchange(status, trailers));
-        FutureCompletions.runCompletion(exchange, () -> super.onClose(status, trailers));
+        FutureCompletions.runCompletion(exchange.getCall(), () -> super.onClose(status, trailers));
       } finally {
         if (task != null) {
           runGuarded(LIBRARY, task::end);

@@ -5,29 +5,30 @@ import static java.util.Objects.requireNonNull;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlTemplate;
-import java.sql.Connection;
-import java.sql.Statement;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Intercepts a connection's statements and transaction boundaries. */
-final class ConnectionHandler extends Delegate {
+final class ConnectionHandler implements CallHandler {
   private final Session session;
 
-  ConnectionHandler(Connection connection, Session session) {
-    super(connection);
+  ConnectionHandler(Session session) {
     this.session = session;
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, DriverCall call) throws Throwable {
+  public @Nullable Object handleCall(DriverCall call) throws Throwable {
     Object argument = call.getArgument(0);
     return switch (call.getName()) {
       case "createStatement", "prepareStatement", "prepareCall" -> {
-        SqlTemplate template = argument instanceof String sql ? session.getTemplate(sql) : null;
-        yield new StatementHandler(
-                (Statement) requireNonNull(call.invokeDriver()), template, session, proxy)
-            .createProxy();
+        Object statement = requireNonNull(call.invokeDriver());
+        if (call.isMadeByDriver()) {
+          InterceptionAdvice.removeHandler(statement);
+        } else {
+          SqlTemplate template = argument instanceof String sql ? session.getTemplate(sql) : null;
+          InterceptionAdvice.addHandler(statement, new StatementHandler(template, session));
+        }
+        yield statement;
       }
       case "commit" -> session.endTransaction(SqlRequest.Kind.COMMIT, call);
       case "setAutoCommit" ->

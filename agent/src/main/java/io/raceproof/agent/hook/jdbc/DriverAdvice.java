@@ -19,8 +19,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps each connection that a supported driver opens. In replay mode, it first has the sandbox
- * prepare the database.
+ * Starts recording each connection that a supported driver opens. In replay mode, it first has the
+ * sandbox prepare the database.
  */
 final class DriverAdvice {
   static final String POSTGRESQL = "org.postgresql.Driver";
@@ -29,7 +29,7 @@ final class DriverAdvice {
   static final String MYSQL = "com.mysql.cj.jdbc.NonRegisteringDriver";
   static final String MYSQL_5 = "com.mysql.jdbc.NonRegisteringDriver";
 
-  /** In MariaDB's driver, this is a bridge to a method whose return type no proxy can have. */
+  /** The whole descriptor, because in MariaDB's driver this is a bridge method. */
   static final String CONNECT =
       "connect(Ljava/lang/String;Ljava/util/Properties;)Ljava/sql/Connection;";
 
@@ -66,25 +66,25 @@ final class DriverAdvice {
       type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL, MYSQL_5},
       method = CONNECT,
       optional = true)
-  static @Nullable Connection wrapConnection(
+  static void addConnection(
       @Advice.This Driver driver,
       @Advice.Argument(0) String text,
       @Advice.Argument(1) @Nullable Properties properties,
       @Advice.Return @Nullable Connection connection)
       throws SQLException, UnknownHostException {
     if (connection == null || ConstraintMonitor.isMonitorThread()) {
-      return connection;
+      return;
     }
     JdbcUrl url = JdbcUrl.parseUrl(text);
     if (url == null) {
       SqlCommand.countUnwatched("connection with an unsupported URL form");
-      return connection;
+      return;
     }
     Properties copy = properties == null ? new Properties() : (Properties) properties.clone();
     Callable<Connection> connector =
         AgentRuntime.getBackend().isReplay() ? null : () -> driver.connect(text, copy);
-    return (Connection)
-        new ConnectionHandler(connection, new Session(connection, url, connector)).createProxy();
+    InterceptionAdvice.addHandler(
+        connection, new ConnectionHandler(new Session(connection, url, connector)));
   }
 
   @Advice.After(

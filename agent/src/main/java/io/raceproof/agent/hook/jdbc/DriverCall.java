@@ -1,19 +1,50 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.weave.BridgeSupport;
+import io.raceproof.agent.weave.HostException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One intercepted call to a driver's object. */
 final class DriverCall {
+  private static final String[] DRIVER_PREFIXES = {
+    "org.postgresql.", "org.mariadb.jdbc.", "com.mysql."
+  };
+  private static final StackWalker WALKER = StackWalker.getInstance();
+
   private final Object target;
   private final Method method;
   private final Object[] arguments;
+  private boolean returned;
+  private @Nullable Object result;
+  private @Nullable Throwable thrown;
 
   DriverCall(Object target, Method method, Object[] arguments) {
     this.target = target;
     this.method = method;
     this.arguments = arguments;
+  }
+
+  Object getTarget() {
+    return target;
+  }
+
+  /** Whether the driver makes this call for its own purposes, such as reading metadata. */
+  boolean isMadeByDriver() {
+    return WALKER.walk(
+        frames ->
+            frames
+                .filter(
+                    frame ->
+                        !frame.getClassName().startsWith("io.raceproof.")
+                            && !frame.getMethodName().equals(getName())
+                            && !frame.getMethodName().equals("invoke"))
+                .limit(1)
+                .anyMatch(caller -> CodeOwner.hasPrefix(caller.getClassName(), DRIVER_PREFIXES)));
   }
 
   String getName() {
@@ -32,9 +63,27 @@ final class DriverCall {
   /** Calls the driver, and throws what it throws. */
   @Nullable Object invokeDriver() throws Throwable {
     try {
-      return method.invoke(target, arguments);
+      result = method.invoke(target, arguments);
+      returned = true;
+      return result;
     } catch (InvocationTargetException e) {
-      throw e.getTargetException();
+      thrown = e.getTargetException();
+      throw thrown;
     }
+  }
+
+  /**
+   * Returns the advice's result after a handler threw {@code failure}. The application gets the
+   * driver's outcome, and the driver never runs twice.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Object recoverFrom(Throwable failure) {
+    if (failure != thrown) {
+      AgentRuntime.getBackend().reportFailure("jdbc", failure);
+    }
+    if (thrown != null) {
+      throw new HostException(thrown);
+    }
+    return returned ? Objects.requireNonNullElse(result, BridgeSupport.NULL_RESULT) : null;
   }
 }

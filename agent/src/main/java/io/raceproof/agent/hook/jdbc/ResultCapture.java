@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies the results of one execution, leaving them unread for the application. */
 final class ResultCapture {
   private static final int MAX_ROW_COUNT = 500;
-  private static final int MAX_CHARACTER_COUNT = 128 * 1024;
+  static final int MAX_CHARACTER_COUNT = 128 * 1024;
   private static final int MYSQL_DUPLICATE_KEY = 1062;
   private static final int MARIADB_RECORD_CHANGED = 1020;
   private static final int MYSQL_ROW_IS_REFERENCED = 1451;
@@ -137,11 +137,18 @@ final class ResultCapture {
       while (characterCount <= MAX_CHARACTER_COUNT
           && rows.size() < MAX_ROW_COUNT
           && resultSet.next()) {
-        List<SqlValue> row = JdbcValues.readRow(resultSet, metadata);
-        for (SqlValue cell : row) {
-          characterCount += cell.text().length();
+        List<SqlValue> row = new ArrayList<>(labels.size());
+        for (int index = 1; index <= labels.size(); index++) {
+          int type = metadata.getColumnType(index);
+          byte[] binary = JdbcValues.isBinaryType(type) ? resultSet.getBytes(index) : null;
+          // Hexadecimal text would double a large value.
+          SqlValue cell =
+              binary != null && binary.length > MAX_CHARACTER_COUNT
+                  ? null
+                  : JdbcValues.readCell(resultSet, index, type);
+          characterCount += cell == null ? MAX_CHARACTER_COUNT + 1 : cell.text().length();
+          row.add(cell == null ? SqlValue.UNKNOWN : limitSize(cell));
         }
-        row.replaceAll(ResultCapture::limitSize);
         rows.add(row);
       }
       return new SqlResult("", SqlResult.UNKNOWN_COUNT, resultSet.next(), labels, rows);

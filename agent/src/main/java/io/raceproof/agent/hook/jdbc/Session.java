@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
@@ -9,6 +10,7 @@ import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.TableScan;
+import java.lang.ref.WeakReference;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,7 +34,7 @@ final class Session {
   private static final Pattern DEFINITION =
       Pattern.compile("(?i)(^|; ?)(create|alter|drop|rename|do) (?!temp)");
 
-  private final Connection connection;
+  private final WeakReference<Connection> connectionReference;
   private final @Nullable Callable<Connection> connector;
   private boolean schemaChanged;
   private final SqlEndpoint endpoint;
@@ -51,7 +54,7 @@ final class Session {
   Session(Connection connection, JdbcUrl url, @Nullable Callable<Connection> connector)
       throws SQLException, UnknownHostException {
     Templates.preloadParser();
-    this.connection = connection;
+    connectionReference = new WeakReference<>(connection);
     identity = url.resolveIdentity();
     endpoint = SqlEndpoint.of(identity);
     server = ServerProbe.probeServer(connection, url);
@@ -140,7 +143,8 @@ final class Session {
     if (ended == null) {
       return call.invokeDriver();
     }
-    if (DriverInternals.isTransactionAborted(connection)) {
+    ended.endTransaction(kind == Kind.COMMIT);
+    if (DriverInternals.isTransactionAborted(getConnection())) {
       ended.failWrites();
     }
     Object result = command.settleWrites(ended.getWrites(), call);
@@ -155,11 +159,14 @@ final class Session {
 
   private @Nullable Object executeAccesses(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
-    if (!explicitlyBegun && (connection.isClosed() || connection.getAutoCommit())) {
+    if (commitsEachStatement()) {
       return createCommand(Kind.AUTOCOMMIT, selectConstraints(statements))
           .executeStatements(statements, source, call, execution -> {});
     }
     Transaction open = openTransaction();
+    if (!AgentRuntime.getBackend().isEnabled()) {
+      open.markIncomplete();
+    }
     return createCommand(Kind.EXECUTE, selectConstraints(statements))
         .executeStatements(
             statements,
@@ -172,6 +179,23 @@ final class Session {
               }
               open.addExecution(execution);
             });
+  }
+
+  /** Notes that statements which the agent has dropped are about to execute. */
+  void noteUnrecordedWrites() throws SQLException {
+    if (!commitsEachStatement()) {
+      openTransaction().markIncomplete();
+    }
+  }
+
+  private boolean commitsEachStatement() throws SQLException {
+    Connection connection = connectionReference.get();
+    return !explicitlyBegun
+        && (connection == null || connection.isClosed() || connection.getAutoCommit());
+  }
+
+  private Connection getConnection() {
+    return Objects.requireNonNull(connectionReference.get());
   }
 
   private Transaction openTransaction() {

@@ -136,13 +136,17 @@ final class SqlCommand {
           Command.beginAt(
               task,
               Tracer.captureSite(task, operation),
+              content.estimateBytes(),
               () -> content.hashKeys(task.getRedactor()));
+      if (command == null) {
+        return null;
+      }
       if (AgentRuntime.getBackend().isReplay()) {
         EventContent pending = content.createContent(task.getRedactor());
         command.gate(pending.operation(), pending.accesses()).join();
       }
       return new PendingCommand(command, content);
-    } catch (RuntimeException | LinkageError failure) {
+    } catch (RuntimeException | Error failure) {
       reportFailure(failure);
       return null;
     }
@@ -152,15 +156,14 @@ final class SqlCommand {
       PendingCommand pending, Completion completion, Callable<List<Execution>> source) {
     try {
       pending.command.finish(pending.content.withOutcome(source.call(), completion));
-    } catch (Exception | LinkageError failure) {
+    } catch (Exception | Error failure) {
       pending.command.discard();
       reportFailure(failure);
     }
   }
 
   private static void reportFailure(Throwable failure) {
-    AgentRuntime.getBackend()
-        .reportHookFailure("jdbc", "recording failed: " + failure.getClass().getName());
+    AgentRuntime.getBackend().reportFailure("jdbc", failure);
   }
 
   private SqlClassifier getClassifier(Task task) {

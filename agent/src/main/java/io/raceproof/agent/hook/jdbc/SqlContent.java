@@ -53,15 +53,21 @@ record SqlContent(
   public long estimateBytes() {
     long total = 0;
     for (Execution execution : executions) {
-      total +=
-          BYTES_PER_EXECUTION
-              + execution.statement().template().length()
-              + estimateValueBytes(execution.statement().values());
-      for (List<SqlValue> row : execution.result().rows()) {
-        total += estimateValueBytes(row);
-      }
+      total += estimateBytes(execution);
     }
     return total;
+  }
+
+  static long estimateBytes(Execution execution) {
+    long total = BYTES_PER_EXECUTION + estimateBytes(execution.statement());
+    for (List<SqlValue> row : execution.result().rows()) {
+      total += estimateValueBytes(row);
+    }
+    return total;
+  }
+
+  static long estimateBytes(SqlStatement statement) {
+    return statement.template().length() + estimateValueBytes(statement.values());
   }
 
   SqlContent withOutcome(List<Execution> actual, Completion outcome) {

@@ -1,10 +1,12 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.QueuedOperations;
 import io.raceproof.stores.sql.model.JdbcValues;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.SqlValue;
+import java.lang.reflect.Array;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -16,40 +18,40 @@ import org.jspecify.annotations.Nullable;
  * Collects a statement's parameters and batch, and intercepts its execution. Confined to the
  * statement's thread.
  */
-final class StatementHandler extends Delegate {
-  private final Statement statement;
+final class StatementHandler implements CallHandler {
   private final @Nullable SqlTemplate template;
   private final Session session;
-  private final Object connectionProxy;
+
   private final List<SqlValue> parameters = new ArrayList<>();
-  private final List<SqlStatement> batch = new ArrayList<>();
+  private @Nullable QueuedOperations<SqlStatement> batch;
 
   /** {@code template} is null unless the statement is prepared. */
-  StatementHandler(
-      Statement statement,
-      @Nullable SqlTemplate template,
-      Session session,
-      Object connectionProxy) {
-    super(statement);
-    this.statement = statement;
+  StatementHandler(@Nullable SqlTemplate template, Session session) {
     this.template = template;
     this.session = session;
-    this.connectionProxy = connectionProxy;
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, DriverCall call) throws Throwable {
+  public @Nullable Object handleCall(DriverCall call) throws Throwable {
+    Statement statement = (Statement) call.getTarget();
     return switch (call.getName()) {
       case "execute", "executeQuery", "executeUpdate", "executeLargeUpdate" ->
           session.executeStatements(splitWrites(bindStatement(call)), statement, call);
       case "executeBatch", "executeLargeBatch" -> {
-        List<SqlStatement> statements = List.copyOf(batch);
-        batch.clear();
-        yield statements.isEmpty()
+        List<SqlStatement> statements = batch == null ? List.of() : batch.takeOperations();
+        batch = null;
+        if (statements == null) {
+          session.noteUnrecordedWrites();
+        }
+        yield statements == null || statements.isEmpty()
             ? call.invokeDriver()
             : session.executeStatements(statements, statement, call);
       }
-      case "getConnection" -> connectionProxy;
+      case "close" -> {
+        InterceptionAdvice.removeHandler(statement);
+        clearBatch();
+        yield call.invokeDriver();
+      }
       case "setQueryTimeout" -> AgentRuntime.getBackend().isReplay() ? null : call.invokeDriver();
       default -> {
         Object result = call.invokeDriver();
@@ -72,14 +74,18 @@ final class StatementHandler extends Delegate {
 
   private void noteCall(DriverCall call) {
     if (call.getName().equals("addBatch")) {
-      if (batch.size() < Transaction.MAX_STATEMENT_COUNT) {
-        batch.add(bindStatement(call));
+      batch = batch == null ? new QueuedOperations<>() : batch;
+      if (batch.countOperations() < Transaction.MAX_STATEMENT_COUNT) {
+        SqlStatement added = bindStatement(call);
+        batch.addOperation(added, SqlContent.estimateBytes(added));
       } else {
         SqlCommand.countUnwatched(
             "statement beyond a batch's first " + Transaction.MAX_STATEMENT_COUNT);
       }
     } else if (call.getName().equals("clearBatch")) {
-      batch.clear();
+      clearBatch();
+    } else if (call.getName().equals("clearParameters")) {
+      parameters.clear();
     } else if (call.isDeclaredBy(PreparedStatement.class)
         && call.getArgument(0) instanceof Integer position) {
       while (parameters.size() < position) {
@@ -91,7 +97,19 @@ final class StatementHandler extends Delegate {
     }
   }
 
+  private void clearBatch() {
+    if (batch != null) {
+      batch.dropOperations();
+      batch = null;
+    }
+  }
+
   private static SqlValue convertParameter(@Nullable Object value) {
+    if (value != null
+        && value.getClass().isArray()
+        && Array.getLength(value) > ResultCapture.MAX_CHARACTER_COUNT) {
+      return SqlValue.UNKNOWN;
+    }
     try {
       return ResultCapture.limitSize(JdbcValues.convertParameter(value));
     } catch (SQLException | RuntimeException unreadable) {

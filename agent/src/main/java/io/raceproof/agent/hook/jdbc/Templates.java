@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlStatement;
@@ -20,14 +21,15 @@ import java.util.concurrent.TimeoutException;
 
 /** Caches templates, and parses them on a background thread. Thread-safe. */
 final class Templates {
-  private static final int MAX_CACHED_TEMPLATES = 1024;
+  private static final int MAX_QUEUED_PARSE_COUNT = 256;
+  private static final long BYTES_PER_SQL_CHARACTER = 8;
   private static final int MAX_CACHED_SQL_LENGTH = 4096;
   private static final long PARSE_TIMEOUT_MILLIS = 200;
   private static final StatementModel UNPARSED =
       StatementModel.ofKind(StatementModel.Kind.UNPARSED);
   private static final StatementCache MODELS =
       new StatementCache(AgentRuntime.getBackend().isReplay() ? Runnable::run : createExecutor());
-  private static final Map<SqlDialect, Map<String, SqlTemplate>> TEMPLATES =
+  private static final Map<SqlDialect, BoundedCache<String, SqlTemplate>> TEMPLATES =
       new ConcurrentHashMap<>();
 
   private Templates() {}
@@ -38,16 +40,14 @@ final class Templates {
   }
 
   static SqlTemplate getTemplate(String sql, SqlDialect dialect) {
-    Map<String, SqlTemplate> templates =
-        TEMPLATES.computeIfAbsent(dialect, unused -> new ConcurrentHashMap<>());
+    BoundedCache<String, SqlTemplate> templates =
+        TEMPLATES.computeIfAbsent(dialect, unused -> new BoundedCache<>());
     SqlTemplate template = templates.get(sql);
     if (template == null) {
       template = SqlTemplate.of(sql, dialect);
-      if (templates.size() >= MAX_CACHED_TEMPLATES) {
-        templates.clear();
-      }
+
       if (sql.length() <= MAX_CACHED_SQL_LENGTH) {
-        templates.put(sql, template);
+        templates.put(sql, template, BYTES_PER_SQL_CHARACTER * sql.length());
       }
     }
     return template;
@@ -80,7 +80,7 @@ final class Templates {
         1,
         1,
         TimeUnit.MINUTES,
-        new LinkedBlockingQueue<>(MAX_CACHED_TEMPLATES),
+        new LinkedBlockingQueue<>(MAX_QUEUED_PARSE_COUNT),
         task -> DaemonThreads.createThread("raceproof-sql-parser", task));
   }
 }

@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.memory.MemoryAccount;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlResult;
 import java.util.ArrayList;
@@ -16,6 +19,25 @@ final class Transaction {
   private final List<Execution> writes = new ArrayList<>();
   private final Map<Object, Integer> writeCountsBySavepoint = new HashMap<>();
 
+  private final MemoryAccount account = new MemoryAccount();
+  private boolean incomplete;
+
+  /** Notes a write that {@link #getWrites} lacks. */
+  void markIncomplete() {
+    incomplete = true;
+  }
+
+  /**
+   * Returns the writes' memory to the budget, and declares a gap if a commit settles unknown
+   * writes.
+   */
+  void endTransaction(boolean committed) {
+    account.releaseAllBytes();
+    if (incomplete && committed) {
+      AgentRuntime.getBackend().reportLoss(Gap.Cause.BUFFER_FULL);
+    }
+  }
+
   long getId() {
     return id;
   }
@@ -28,10 +50,12 @@ final class Transaction {
     if (!execution.model().kind().isWrite()) {
       return;
     }
-    if (writes.size() < MAX_STATEMENT_COUNT) {
+    if (writes.size() >= MAX_STATEMENT_COUNT) {
+      SqlCommand.countUnwatched("write beyond a transaction's first " + MAX_STATEMENT_COUNT);
+    } else if (account.tryReserveBytes(SqlContent.estimateBytes(execution))) {
       writes.add(execution);
     } else {
-      SqlCommand.countUnwatched("write beyond a transaction's first " + MAX_STATEMENT_COUNT);
+      markIncomplete();
     }
   }
 

@@ -53,7 +53,7 @@ final class HttpClientAdvice {
   @After(type = FACADE, method = "sendAsync")
   static void attachCall(@Argument(0) HttpRequest request, @Return Object response) {
     if (request instanceof TracedRequest traced) {
-      Joins.attach(response, traced.getExchange());
+      Joins.attach(response, traced.getExchange().getCall());
     }
   }
 

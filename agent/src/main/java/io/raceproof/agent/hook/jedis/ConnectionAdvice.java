@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.jedis;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
@@ -34,11 +35,13 @@ final class ConnectionAdvice {
       method = "sendCommand(Lredis/clients/jedis/CommandArguments;)",
       optional = true)
   static void beginCommand(@This Connection connection, @Argument(0) Iterable<?> arguments) {
+    JedisSession session = JedisSession.connectSession(connection);
+    session.countCommand();
     List<Bytes> words = new ArrayList<>();
     for (Object argument : arguments) {
-      words.add(Bytes.wrap(((Rawable) argument).getRaw().clone()));
+      words.add(Bytes.wrap(((Rawable) argument).getRaw()));
     }
-    JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
+    session.beginCommand(copyCommand(words));
   }
 
   /** Jedis 3. Later versions delegate this overload to the one above. */
@@ -50,12 +53,14 @@ final class ConnectionAdvice {
       @Argument(0) ProtocolCommand name,
       @Argument(1) byte[][] arguments) {
     if (!JedisInternals.HAS_COMMAND_ARGUMENTS) {
+      JedisSession session = JedisSession.connectSession(connection);
+      session.countCommand();
       List<Bytes> words = new ArrayList<>();
       words.add(Bytes.wrap(name.getRaw()));
       for (byte[] argument : arguments) {
-        words.add(Bytes.wrap(argument.clone()));
+        words.add(Bytes.wrap(argument));
       }
-      JedisSession.connectSession(connection).beginCommand(RedisCommand.fromWords(words));
+      session.beginCommand(copyCommand(words));
     }
   }
 
@@ -115,5 +120,17 @@ final class ConnectionAdvice {
     if (session != null) {
       session.failCommands(Completion.FAILED);
     }
+  }
+
+  /** An oversized command is not recorded, so it may share the application's arrays. */
+  private static RedisCommand copyCommand(List<Bytes> words) {
+    long byteCount = 0;
+    for (Bytes word : words) {
+      byteCount += word.length();
+    }
+    if (byteCount <= RedisSizes.MAX_BYTES) {
+      words.replaceAll(word -> Bytes.wrap(word.unwrap().clone()));
+    }
+    return RedisCommand.fromWords(words);
   }
 }

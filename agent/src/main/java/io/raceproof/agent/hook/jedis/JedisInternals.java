@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jedis;
 
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.lang.invoke.MethodHandle;
@@ -78,5 +79,20 @@ final class JedisInternals {
             ? BigDecimal.valueOf(number).stripTrailingZeros().toPlainString()
             : reply.toString();
     return new RedisValue.Text(Bytes.ofUtf8(text));
+  }
+
+  /** Estimates the memory of the result of {@link #convertReply}. */
+  static long estimateBytes(@Nullable Object reply) {
+    long total = RedisSizes.BYTES_PER_ELEMENT;
+    if (reply instanceof byte[] bytes) {
+      total += bytes.length;
+    } else if (reply instanceof Map.Entry<?, ?> entry) {
+      total = estimateBytes(entry.getKey()) + estimateBytes(entry.getValue());
+    } else if (reply instanceof List<?> elements) {
+      for (Object element : elements) {
+        total += estimateBytes(element);
+      }
+    }
+    return total;
   }
 }

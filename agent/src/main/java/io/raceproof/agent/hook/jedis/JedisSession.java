@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jedis;
 import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.HostException;
 import io.raceproof.protocol.codec.Bytes;
@@ -44,6 +45,8 @@ final class JedisSession {
   private final OutputStream output;
   private final Queue<SentCommand> unanswered = new ConcurrentLinkedQueue<>();
   private final Queue<byte[]> prefetchedReplies = new ConcurrentLinkedQueue<>();
+  private long sentCount;
+  private long answeredCount;
   private boolean readingProbeReply;
   private boolean subscribed;
 
@@ -74,11 +77,15 @@ final class JedisSession {
     return found != null && found.subscribed ? found : null;
   }
 
+  /** Call it before anything that can fail, so that replies stay aligned with their commands. */
+  void countCommand() {
+    sentCount++;
+  }
+
   void beginCommand(RedisCommand command) {
-    // Queued first: replies must stay aligned even if the rest of this method fails.
-    SentCommand sent = new SentCommand();
-    unanswered.add(sent);
-    sendProbe(sent, session.createIdentityProbe(command));
+Probe identityProbe = session.createIdentityProbe(command);
+SentCommand sent = new SentCommand(sentCount - 1);
+if (identityProbe != null) { unanswered.add(sent); sendProbe(sent, identityProbe); }
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
     if (subscribed) {
@@ -87,7 +94,7 @@ final class JedisSession {
     if (call == null) {
       return;
     }
-    sent.call = call;
+    sent.call = call; if (identityProbe == null) { unanswered.add(sent); }
     call.passGate().join();
     sendProbe(sent, call.getProbe());
   }
@@ -108,7 +115,8 @@ final class JedisSession {
       failCommands(Completion.FAILED);
     } else if (subscribed) {
       unanswered.clear();
-    } else if (!unanswered.isEmpty()) {
+      answeredCount = sentCount;
+    } else if (answeredCount < sentCount) {
       prefetchReply();
     }
   }
@@ -116,7 +124,7 @@ final class JedisSession {
   /** Consumes the probes' replies that precede the reply which Jedis is about to read. */
   void readProbeReplies(Connection connection) {
     SentCommand next = unanswered.peek();
-    if (next != null && !next.probes.isEmpty()) {
+    if (next != null && next.index == answeredCount && !next.probes.isEmpty()) {
       List<Probe> probes = next.probes;
       next.probes = List.of();
       // All replies are read first, so that a failing listener cannot leave one in the stream.
@@ -148,9 +156,11 @@ final class JedisSession {
     if (failure != null && !(failure instanceof JedisDataException)) {
       failCommands(getCompletion(failure));
     } else if (!readingProbeReply) {
-      SentCommand sent = unanswered.poll();
-      if (sent != null && sent.call != null) {
-        sent.call.completeCall(JedisInternals.convertReply(failure == null ? reply : failure));
+      RedisCall call = takeAnsweredCall();
+      if (call != null && JedisInternals.estimateBytes(reply) > RedisSizes.MAX_BYTES) {
+        call.completeOversized();
+      } else if (call != null) {
+        call.completeCall(JedisInternals.convertReply(failure == null ? reply : failure));
       }
     }
   }
@@ -168,10 +178,17 @@ final class JedisSession {
 
   void failCommands(Completion completion) {
     for (SentCommand sent = unanswered.poll(); sent != null; sent = unanswered.poll()) {
-      if (sent.call != null) {
-        sent.call.failCall(completion);
-      }
+      if (sent.call != null) { sent.call.failCall(completion); }
     }
+    answeredCount = sentCount;
+  }
+
+  /** Counts one reply, and returns its command's call if that is recorded. */
+  private @Nullable RedisCall takeAnsweredCall() {
+    SentCommand next = unanswered.peek();
+    boolean recorded = next != null && next.index == answeredCount;
+    answeredCount = Math.min(sentCount, answeredCount + 1);
+    return recorded ? unanswered.remove().call : null;
   }
 
   private void prefetchReply() {
@@ -186,7 +203,7 @@ final class JedisSession {
       return;
     }
     prefetchedReplies.add(encoded.toByteArray());
-    RedisCall call = unanswered.remove().call;
+    RedisCall call = takeAnsweredCall();
     if (call != null) {
       call.completeCall(reply);
     }
@@ -207,10 +224,14 @@ final class JedisSession {
         : Completion.FAILED;
   }
 
+  /** A recorded or probed command. Others are only counted, so that a long pipeline costs no memory. */
   private static final class SentCommand {
-    @Nullable RedisCall call;
+    final long index;
+@Nullable RedisCall call;
 
     /** The unanswered probes: at most one for the identity and one for the pre-image. */
     List<Probe> probes = List.of();
+
+SentCommand(long index) { this.index = index; }
   }
 }

@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.kafka;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.memory.AttachmentTable;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.event.Completion;
@@ -28,8 +29,7 @@ final class ConsumerState {
   private final ConsumerIdentity identity;
 
   /** A fetched record may be returned by a later poll, or discarded by a seek. */
-  private final WeakIdentityMap<ConsumerRecord<?, ?>, KafkaRecord> undelivered =
-      new WeakIdentityMap<>();
+  private final AttachmentTable<KafkaRecord> undelivered = new AttachmentTable<>(record -> {});
 
   private List<KafkaRecord> currentRecords = List.of();
   private boolean awaitingDelivery;
@@ -77,7 +77,7 @@ final class ConsumerState {
   }
 
   void addFetched(ConsumerRecord<?, ?> record, KafkaRecord serialized) {
-    undelivered.put(record, serialized);
+    undelivered.addValue(record, serialized, Records.estimateBytes(serialized));
   }
 
   void endPoll(ConsumerRecords<?, ?> records) {
@@ -94,9 +94,12 @@ final class ConsumerState {
   void startDelivery(Iterable<? extends ConsumerRecord<?, ?>> records) {
     List<KafkaRecord> delivered = new ArrayList<>(1);
     for (ConsumerRecord<?, ?> record : records) {
-      KafkaRecord serialized = undelivered.remove(record);
+      KafkaRecord serialized = undelivered.removeOldestValue(record);
       if (serialized != null) {
         delivered.add(serialized);
+      } else if (undelivered.claimEviction()) {
+        AgentRuntime.getBackend().pauseRecording();
+        Tracer.endIteration();
       }
     }
     if (delivered.isEmpty()) {

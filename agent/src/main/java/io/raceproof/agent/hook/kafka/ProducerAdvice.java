@@ -7,7 +7,6 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
-import java.util.List;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +62,9 @@ final class ProducerAdvice {
       method = {"commitTransaction", "abortTransaction"},
       skipBody = true)
   static @Nullable Object endTransaction(@This Object producer, @MethodName String method) {
-    List<Publish> publishes = ProducerState.getState(producer).endTransaction();
-    if (method.equals("commitTransaction")) {
-      publishes.forEach(Publish::beginCommand);
-    }
+    ProducerState.getState(producer)
+        .endTransaction(method.equals("commitTransaction"))
+        .forEach(Publish::beginCommand);
     return SandboxCluster.skipInReplay();
   }
 }

@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.kafka;
 
+import io.raceproof.agent.context.QueuedOperations;
 import io.raceproof.agent.util.WeakIdentityMap;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,31 +9,41 @@ import org.jspecify.annotations.Nullable;
 final class ProducerState {
   private static final WeakIdentityMap<Object, ProducerState> STATES = new WeakIdentityMap<>();
 
-  private @Nullable List<Publish> transaction;
+  private @Nullable QueuedOperations<Publish> transaction;
 
   static ProducerState getState(Object producer) {
     return STATES.computeIfAbsent(producer, unused -> new ProducerState());
   }
 
   synchronized void beginTransaction() {
-    transaction = new ArrayList<>();
+    transaction = new QueuedOperations<>();
   }
 
-  /** Returns the publishes of the open transaction, whose commands have not begun. */
-  synchronized List<Publish> endTransaction() {
-    List<Publish> publishes = transaction == null ? List.of() : transaction;
-    transaction = null;
-    return publishes;
+  /**
+   * Returns the publishes of the open transaction if it is {@code committed}. Their commands have
+   * not begun.
+   */
+  synchronized List<Publish> endTransaction(boolean committed) {
+    List<Publish> publishes = null;
+    if (transaction != null) {
+      publishes = committed ? transaction.takeOperations() : null;
+      transaction.dropOperations();
+      transaction = null;
+    }
+    return publishes == null ? List.of() : publishes;
   }
 
-  /** Begins the command of {@code publish}, unless a transaction defers it to the commit. */
-  void addPublish(Publish publish) {
+  /**
+   * Begins the command of {@code publish}, unless a transaction defers it to the commit. Returns
+   * false if it is not recorded.
+   */
+  boolean addPublish(Publish publish) {
     synchronized (this) {
       if (transaction != null) {
-        transaction.add(publish);
-        return;
+        transaction.addOperation(publish, Records.estimateBytes(publish.getRecord()));
+        return transaction.countOperations() > 0;
       }
     }
-    publish.beginCommand();
+    return publish.beginCommand();
   }
 }

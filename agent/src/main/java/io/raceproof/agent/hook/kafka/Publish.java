@@ -31,13 +31,14 @@ final class Publish {
 
   /**
    * Takes the current task's next step, and in replay mode waits at its gate. The event is emitted
-   * once the outcome is known, which may be the case already.
+   * once the outcome is known, which may be the case already. Returns false if the command is not
+   * recorded.
    */
-  void beginCommand() {
+  boolean beginCommand() {
     Resource topic = KafkaOperation.createResource(getRecord().topic());
-    Command command = Command.begin(topic.hashKey());
+    Command command = Command.begin(Records.estimateBytes(getRecord()), topic.hashKey());
     if (command == null) {
-      return;
+      return false;
     }
     List<Access> accesses =
         List.of(new Access(topic, AccessType.APPEND, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN));
@@ -57,6 +58,7 @@ final class Publish {
                       accesses,
                       stored == null ? List.of() : List.of(stored.toLink())));
     }
+    return true;
   }
 
   void completeAt(KafkaRecord.Position position) {

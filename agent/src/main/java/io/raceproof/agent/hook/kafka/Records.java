@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies records out of the client library, redacted. */
 final class Records {
+  private static final long RECORD_BYTES = 192;
+  private static final long HEADER_BYTES = 64;
+
   private Records() {}
 
   static KafkaRecord copyProduced(
@@ -75,5 +78,17 @@ final class Records {
     }
     String name = header.key();
     return Bytes.wrap(AgentRuntime.getRedactor().redactBinaryHeader(name, header.value()));
+  }
+
+  static long estimateBytes(KafkaRecord record) {
+    long total = RECORD_BYTES + getLength(record.key()) + getLength(record.value());
+    for (KafkaRecord.Header header : record.headers()) {
+      total += HEADER_BYTES + getLength(header.value());
+    }
+    return total;
+  }
+
+  private static int getLength(@Nullable Bytes content) {
+    return content == null ? 0 : content.length();
   }
 }

@@ -21,6 +21,7 @@ final class Send implements Callback {
   private final @Nullable Callback callback;
   private volatile @Nullable Task callbackTask;
   private volatile @Nullable Publish publish;
+  private boolean published;
 
   Send(ProducerState producer, @Nullable Callback callback) {
     this.producer = producer;
@@ -29,14 +30,14 @@ final class Send implements Callback {
 
   /** Call it on the sending thread. Only the first call has an effect. */
   void publishRecord(ProducerRecord<?, ?> record, byte @Nullable [] key, byte @Nullable [] value) {
-    if (publish == null) {
+    if (!published) {
+      published = true;
       Publish created =
           new Publish(
               KafkaOperation.Type.SEND,
               ConsumerIdentity.NONE,
               Records.copyProduced(record, key, value));
-      publish = created;
-      producer.addPublish(created);
+      publish = producer.addPublish(created) ? created : null;
       callbackTask = callback == null ? null : Tracer.forkCurrentTask();
     }
   }
@@ -51,8 +52,9 @@ final class Send implements Callback {
 
   @Override
   public void onCompletion(RecordMetadata metadata, @Nullable Exception failure) {
-    if (publish != null) {
-      completePublish(publish, metadata, failure);
+    Publish sent = publish;
+    if (sent != null) {
+      AgentRuntime.runGuarded("kafka", () -> completePublish(sent, metadata, failure));
     }
     if (callback != null) {
       try (Activation ignored = Tracer.activateWorker(callbackTask)) {

@@ -13,6 +13,7 @@ import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,9 @@ final class CommandWriter {
       getSession(endpoint).allowKeylessCommands();
     }
     if (command.getType() == CommandType.SELECT) {
-      getSession(endpoint).selectDatabase((int) LettuceCommands.convertCommand(command).getLong(0));
+      getSession(endpoint)
+          .selectDatabase(
+              (int) Objects.requireNonNull(LettuceCommands.convertCommand(command)).getLong(0));
     }
   }
 
@@ -55,7 +58,7 @@ final class CommandWriter {
       CompletableFuture<Void> gate = CompletableFuture.allOf();
       if (call != null) {
         PendingReplies.expectReply(
-            command, reply -> completeCall(command, call, reply), call::failCall);
+            command, reply -> completeCall(command, call, reply), call::failCall, call::completeOversized);
         gate = call.passGate();
         addProbe(call.getProbe(), batch);
       }
@@ -73,7 +76,7 @@ final class CommandWriter {
 
   private static @Nullable RedisCall beginCall(
       RedisSession session, RedisCommand<?, ?, ?> command, InterceptedBatch batch) {
-    var converted = LettuceCommands.convertCommand(command);
+    var converted = LettuceCommands.convertCommand(command); if (converted == null) { session.skipOversizedCommand(); return null; }
     if (command.getClass().getName().equals("io.lettuce.core.cluster.ClusterCommand")) {
       session.allowKeylessCommands();
     }
@@ -95,7 +98,7 @@ final class CommandWriter {
   private static void addProbe(@Nullable Probe probe, InterceptedBatch batch) {
     if (probe != null) {
       RedisCommand<Object, Object, ?> command = LettuceCommands.createCommand(probe.command());
-      PendingReplies.expectReply(command, probe.onReply(), completion -> {});
+      PendingReplies.expectReply(command, probe.onReply(), completion -> {}, () -> {});
       batch.add(command);
     }
   }

@@ -8,6 +8,7 @@ import io.lettuce.core.protocol.CommandType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.Resp;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class LettuceCommands {
   private LettuceCommands() {}
 
-  static RedisCommand convertCommand(io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
-    ByteBuf buffer = Unpooled.buffer(128);
+  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES}. */
+  static @Nullable RedisCommand convertCommand(
+      io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
+    ByteBuf buffer = Unpooled.buffer(128, RedisSizes.MAX_BYTES);
     try {
       command.encode(buffer);
       return RedisCommand.fromValue(Resp.decodeValue(Bytes.wrap(ByteBufUtil.getBytes(buffer))));
+    } catch (IndexOutOfBoundsException oversized) {
+      return null;
     } finally {
       buffer.release();
     }

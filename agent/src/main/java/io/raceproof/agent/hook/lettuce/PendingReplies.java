@@ -4,6 +4,7 @@ import io.lettuce.core.protocol.CommandWrapper;
 import io.lettuce.core.protocol.RedisCommand;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Completion;
@@ -21,8 +22,13 @@ final class PendingReplies {
   private PendingReplies() {}
 
   static void expectReply(
-      RedisCommand<?, ?, ?> command, Consumer<RedisValue> onReply, Consumer<Completion> onFailure) {
-    REPLIES.put(CommandWrapper.unwrap(command), new Reply(new ByteWriter(32), onReply, onFailure));
+      RedisCommand<?, ?, ?> command,
+      Consumer<RedisValue> onReply,
+      Consumer<Completion> onFailure,
+      Runnable onOversized) {
+    REPLIES.put(
+        CommandWrapper.unwrap(command),
+        new Reply(new ByteWriter(32), onReply, onFailure, onOversized));
   }
 
   static boolean isPending(RedisCommand<?, ?, ?> command) {
@@ -36,6 +42,11 @@ final class PendingReplies {
     Reply reply = complete ? REPLIES.remove(key) : REPLIES.get(key);
     if (reply == null) {
       return false;
+    }
+    if (reply.bytes.length() + buffer.readerIndex() - startIndex > RedisSizes.MAX_BYTES) {
+      REPLIES.remove(key);
+      reply.onOversized.run();
+      return true;
     }
     byte[] consumed = ByteBufUtil.getBytes(buffer, startIndex, buffer.readerIndex() - startIndex);
     reply.bytes.writeRaw(consumed, 0, consumed.length);
@@ -53,7 +64,10 @@ final class PendingReplies {
   }
 
   private record Reply(
-      ByteWriter bytes, Consumer<RedisValue> onReply, Consumer<Completion> onFailure) {
+      ByteWriter bytes,
+      Consumer<RedisValue> onReply,
+      Consumer<Completion> onFailure,
+      Runnable onOversized) {
     void deliverReply() {
       RedisValue value;
       try {

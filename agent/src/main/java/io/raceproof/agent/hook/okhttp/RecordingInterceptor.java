@@ -39,9 +39,8 @@ final class RecordingInterceptor implements Interceptor {
         exchange = new ClientExchange(call, describeRequest(request));
         request = traceRequest(request, call, exchange);
       }
-    } catch (RuntimeException | LinkageError failure) {
-      AgentRuntime.getBackend()
-          .reportHookFailure("okhttp", "hook failed: " + failure.getClass().getName());
+    } catch (RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("okhttp", failure);
       exchange = null;
     }
     if (exchange == null) {

@@ -2,6 +2,8 @@ package io.raceproof.agent.hook.rabbitmq;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
+import io.raceproof.agent.context.QueuedOperations;
+import io.raceproof.agent.memory.MemoryAccount;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -9,7 +11,6 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 /** Records one channel's commands, and remembers its unacknowledged deliveries. Thread-safe. */
 final class ChannelState {
   private static final int MAX_UNACKNOWLEDGED_COUNT = 1024;
+  private static final long OPERATION_BYTES = 256;
   private static final WeakIdentityMap<Object, ChannelState> STATES = new WeakIdentityMap<>();
 
   private final long id = ThreadLocalRandom.current().nextLong();
   private final NavigableMap<Long, RabbitOperation> unacknowledged = new TreeMap<>();
   private final @Nullable SandboxChannel sandbox =
       AgentRuntime.getBackend().isReplay() ? new SandboxChannel(id) : null;
-  private @Nullable List<RabbitOperation> transaction;
+  private final MemoryAccount account = new MemoryAccount(this::forgetDeliveries);
+  private @Nullable QueuedOperations<RabbitOperation> transaction;
 
   static ChannelState getState(Object channel) {
     return STATES.computeIfAbsent(channel, unused -> new ChannelState());
@@ -44,9 +47,14 @@ final class ChannelState {
   }
 
   synchronized void addUnacknowledged(long deliveryTag, RabbitOperation delivery) {
+    if (!account.tryReserveOptionalBytes(estimateBytes(delivery))) {
+      AgentRuntime.getBackend()
+          .countUnwatched("rabbitmq", "acknowledgement of a message past the memory budget");
+      return;
+    }
     unacknowledged.put(deliveryTag, delivery);
     if (unacknowledged.size() > MAX_UNACKNOWLEDGED_COUNT) {
-      unacknowledged.pollFirstEntry();
+      account.releaseBytes(estimateBytes(unacknowledged.pollFirstEntry().getValue()));
       AgentRuntime.getBackend()
           .countUnwatched("rabbitmq", "acknowledgement of a message more than 1024 behind");
     }
@@ -64,6 +72,7 @@ final class ChannelState {
           new TreeMap<>(
               unacknowledged.subMap(multiple ? Long.MIN_VALUE : lastTag, true, lastTag, true));
       unacknowledged.keySet().removeAll(settled.keySet());
+      settled.values().forEach(delivery -> account.releaseBytes(estimateBytes(delivery)));
     }
     settled.forEach(
         (tag, delivery) -> {
@@ -78,7 +87,7 @@ final class ChannelState {
   void addCommand(RabbitOperation operation) {
     synchronized (this) {
       if (transaction != null) {
-        transaction.add(operation);
+        transaction.addOperation(operation, estimateBytes(operation));
         return;
       }
     }
@@ -86,25 +95,37 @@ final class ChannelState {
   }
 
   synchronized void selectTransactions() {
-    transaction = transaction == null ? new ArrayList<>() : transaction;
+    transaction = transaction == null ? new QueuedOperations<>() : transaction;
   }
 
   void endTransaction(boolean committed) {
-    List<RabbitOperation> operations = List.of();
+    List<RabbitOperation> operations = null;
     synchronized (this) {
       if (transaction != null) {
-        operations = transaction;
-        transaction = new ArrayList<>();
+        operations = committed ? transaction.takeOperations() : null;
+        transaction.dropOperations();
+        transaction = new QueuedOperations<>();
       }
     }
-    if (committed) {
+    if (operations != null) {
       operations.forEach(ChannelState::recordCommand);
     }
   }
 
+  private synchronized void forgetDeliveries() {
+    unacknowledged.clear();
+    account.releaseAllBytes();
+  }
+
+  private static long estimateBytes(RabbitOperation operation) {
+    return OPERATION_BYTES
+        + operation.message().properties().length()
+        + operation.message().body().length();
+  }
+
   /** These commands have no reply, so the event is complete before the library sends them. */
   private static void recordCommand(RabbitOperation operation) {
-    Command command = Command.begin(operation.toResource().hashKey());
+    Command command = Command.begin(estimateBytes(operation), operation.toResource().hashKey());
     if (command == null) {
       return;
     }

@@ -75,9 +75,8 @@ final class TracedConsumer implements Consumer {
       }
       Tracer.startDelivery(
           "CONSUME " + queue, delivery.toOperation(Completion.REPLIED), delivery.listLinks());
-    } catch (IOException | RuntimeException | LinkageError failure) {
-      AgentRuntime.getBackend()
-          .reportHookFailure("rabbitmq", "delivery: " + failure.getClass().getName());
+    } catch (IOException | RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("rabbitmq", failure);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.raceproof.agent.hook.reactor;
 
 import io.raceproof.agent.context.AwaitedWork;
-import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
@@ -17,6 +17,9 @@ final class BlockingAdvice {
   private static final String OPTIONAL_SUBSCRIBER =
       "reactor.core.publisher.BlockingOptionalMonoSubscriber";
 
+  /** Operators ask for the context on any thread. */
+  private static final WeakIdentityMap<Object, AwaitedWork> AWAITED = new WeakIdentityMap<>();
+
   private BlockingAdvice() {}
 
   @After(
@@ -24,7 +27,7 @@ final class BlockingAdvice {
       method = "<init>")
   static void attachWork(@This Object subscriber) {
     if (Tracer.getCurrentTask() != null) {
-      Joins.attach(subscriber, new AwaitedWork());
+      AWAITED.put(subscriber, new AwaitedWork());
     }
   }
 
@@ -34,17 +37,17 @@ final class BlockingAdvice {
       method = "currentContext()",
       optional = true)
   static Context addWork(@This Object subscriber, @Return Context context) {
-    return Joins.find(subscriber) instanceof AwaitedWork work
-        ? context.put(AwaitedWork.class, work)
-        : context;
+    AwaitedWork work = AWAITED.get(subscriber);
+    return work != null ? context.put(AwaitedWork.class, work) : context;
   }
 
   @After(
       type = {SUBSCRIBER, OPTIONAL_SUBSCRIBER},
       method = "blockingGet(")
   static void joinWork(@This CountDownLatch subscriber, @Thrown @Nullable Throwable failure) {
-    if (subscriber.getCount() == 0) {
-      Joins.join(subscriber);
+    AwaitedWork work = AWAITED.remove(subscriber);
+    if (work != null && subscriber.getCount() == 0) {
+      Tracer.join(work);
     }
   }
 }

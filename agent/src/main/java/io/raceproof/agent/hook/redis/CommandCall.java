@@ -8,6 +8,7 @@ import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Access;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * reply, which are redacted only when its event is built.
  */
 final class CommandCall implements RedisCall, ContentSource {
-  private static final long BYTES_PER_ELEMENT = 48;
 
   private final RedisEndpoint endpoint;
   private final RedisRequest request;
@@ -48,36 +48,42 @@ final class CommandCall implements RedisCall, ContentSource {
   private String store;
 
   private CommandCall(
-      RedisEndpoint endpoint,
-      RedisRequest request,
-      Task task,
-      boolean mayProbe,
-      @Nullable Site knownSite) {
+      RedisEndpoint endpoint, RedisRequest request, Command step, Site site, boolean mayProbe) {
+    this.step = step;
     this.endpoint = endpoint;
     store = endpoint.getStore();
     this.request = request;
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
-    listedPattern = KeyListings.trackPattern(task, command);
-    site =
-        knownSite != null
-            ? knownSite
-            : Tracer.captureSite(task, command == null ? "EXEC" : command.name());
-
+listedPattern = KeyListings.trackPattern(step.getTask(), command); this.site = site;
     probe =
         mayProbe && command != null ? PreImageSampler.sampleProbe(endpoint, site, command) : null;
-    step =
-        Command.beginAt(
-            task,
-            site,
-            () ->
-                hashKeys(endpoint, new RedisRedaction(task.getRedactor()).redactRequest(request)));
   }
 
   /** The application must not be able to modify the arguments of {@code request}. */
   static @Nullable CommandCall begin(
       RedisEndpoint endpoint, RedisRequest request, boolean mayProbe, @Nullable Site knownSite) {
     Task task = Tracer.getOrStartTask();
-    return task == null ? null : new CommandCall(endpoint, request, task, mayProbe, knownSite);
+    if (task == null) {
+      return null;
+    }
+    long requestBytes = RedisSizes.estimateBytes(request);
+    if (requestBytes > RedisSizes.MAX_BYTES) {
+      AgentRuntime.getBackend().reportLoss(Gap.Cause.OVERSIZED_EVENT);
+      return null;
+    }
+    Site site =
+        knownSite != null
+            ? knownSite
+            : Tracer.captureSite(
+                task, request.transaction() ? "EXEC" : request.commands().get(0).name());
+    Command step =
+        Command.beginAt(
+            task,
+            site,
+            requestBytes,
+            () ->
+                hashKeys(endpoint, new RedisRedaction(task.getRedactor()).redactRequest(request)));
+    return step == null ? null : new CommandCall(endpoint, request, step, site, mayProbe);
   }
 
   private static long[] hashKeys(RedisEndpoint endpoint, RedisRequest request) {
@@ -138,6 +144,13 @@ final class CommandCall implements RedisCall, ContentSource {
     endCall(failure);
   }
 
+  /** The emitter drops an event of this size, with a gap that names its keys' patterns. */
+  @Override
+  public void completeOversized() {
+    replyBytes = RedisSizes.MAX_BYTES;
+    endCall(Completion.PENDING);
+  }
+
   @Override
   public void discardCall() {
     step.discard();
@@ -169,13 +182,7 @@ final class CommandCall implements RedisCall, ContentSource {
 
   @Override
   public long estimateBytes() {
-    long total = replyBytes;
-    for (RedisCommand command : request.commands()) {
-      for (Bytes argument : command.arguments()) {
-        total += BYTES_PER_ELEMENT + argument.length();
-      }
-    }
-    return total;
+    return replyBytes + RedisSizes.estimateBytes(request);
   }
 
   private List<Access> listAccesses(
@@ -208,7 +215,7 @@ final class CommandCall implements RedisCall, ContentSource {
   }
 
   private RedisValue copyValue(RedisValue value) {
-    replyBytes += BYTES_PER_ELEMENT;
+    replyBytes += RedisSizes.BYTES_PER_ELEMENT;
     if (value instanceof RedisValue.Text text) {
       replyBytes += text.value().length();
       return new RedisValue.Text(Bytes.wrap(text.value().unwrap().clone()));

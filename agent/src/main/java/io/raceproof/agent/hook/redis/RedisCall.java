@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,11 @@ public interface RedisCall {
   void completeCall(RedisValue reply);
 
   void failCall(Completion completion);
+
+  /** Ends a call whose reply exceeds {@link RedisSizes#MAX_BYTES}. */
+  default void completeOversized() {
+    AgentRuntime.getBackend().reportLoss(Gap.Cause.OVERSIZED_EVENT);
+  }
 
   /** Ends a call that had no effect and that the client repeats, without an event. */
   default void discardCall() {}

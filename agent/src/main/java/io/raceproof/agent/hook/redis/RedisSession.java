@@ -2,8 +2,10 @@ package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
+import io.raceproof.agent.context.QueuedOperations;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.gate.ReplayEnvironment;
@@ -15,7 +17,6 @@ import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,8 +32,8 @@ public final class RedisSession {
 
   private @Nullable RedisEndpoint endpoint;
   private int database;
-  private @Nullable List<RedisCommand> queuedCommands;
-  private List<Bytes> watchedKeys = List.of();
+  private @Nullable QueuedOperations<RedisCommand> queuedCommands;
+  private @Nullable QueuedOperations<Bytes> watchedKeys;
   private boolean probesSafe = true;
   private long identityProbeSecond;
   private boolean pooled;
@@ -124,26 +125,25 @@ public final class RedisSession {
 
   /** Returns the request that {@code command} makes the server execute, if any. */
   private @Nullable RedisRequest applyCommand(RedisCommand command) {
-    List<RedisCommand> queued = queuedCommands;
+    QueuedOperations<RedisCommand> queued = queuedCommands;
     String name = command.name();
     switch (name) {
       case "SELECT" -> selectDatabase((int) command.getLong(0));
-      case "MULTI" -> queuedCommands = queued == null ? new ArrayList<>() : queued;
-      case "WATCH" ->
-          watchedKeys =
-              Stream.concat(watchedKeys.stream(), command.arguments().stream()).distinct().toList();
-      case "UNWATCH" -> watchedKeys = List.of();
+      case "MULTI" -> queuedCommands = queued == null ? new QueuedOperations<>() : queued;
+      case "WATCH" -> watchKeys(command.arguments());
+      case "UNWATCH" -> unwatchKeys();
       // These apply to the next command, which must not be a probe.
       case "ASKING" -> probesSafe = false;
       case "CLIENT" ->
           probesSafe &= !command.isKeyword(0, "REPLY") && !command.isKeyword(0, "TRACKING");
       case "EXEC", "DISCARD", "RESET" -> {
         RedisRequest transaction =
-            queued != null && name.equals("EXEC")
-                ? new RedisRequest(queued, true, watchedKeys)
-                : null;
+            queued != null && name.equals("EXEC") ? takeTransaction(queued) : null;
+        if (queued != null) {
+          queued.dropOperations();
+        }
         queuedCommands = null;
-        watchedKeys = List.of();
+        unwatchKeys();
         return transaction;
       }
       default -> {}
@@ -164,10 +164,41 @@ public final class RedisSession {
       }
     }
     if (queued != null) {
-      queued.add(command);
+      queued.addOperation(command, RedisSizes.estimateBytes(command));
       return null;
     }
     return RedisRequest.of(command);
+  }
+
+  /** Stands for {@link #beginCommand} with a command that exceeds {@link RedisSizes#MAX_BYTES}. */
+  public synchronized void skipOversizedCommand() {
+    if (queuedCommands != null) {
+      queuedCommands.dropOperations();
+    } else {
+      AgentRuntime.getBackend().reportLoss(Gap.Cause.OVERSIZED_EVENT);
+    }
+  }
+
+  private void watchKeys(List<Bytes> keys) {
+    watchedKeys = watchedKeys == null ? new QueuedOperations<>() : watchedKeys;
+    for (Bytes key : keys) {
+      watchedKeys.addOperation(key, key.length());
+    }
+  }
+
+  private void unwatchKeys() {
+    if (watchedKeys != null) {
+      watchedKeys.dropOperations();
+      watchedKeys = null;
+    }
+  }
+
+  private @Nullable RedisRequest takeTransaction(QueuedOperations<RedisCommand> queued) {
+    List<RedisCommand> commands = queued.takeOperations();
+    List<Bytes> keys = watchedKeys == null ? List.of() : watchedKeys.takeOperations();
+    return commands == null || keys == null
+        ? null
+        : new RedisRequest(commands, true, keys.stream().distinct().toList());
   }
 
   /** Starts the delivery of a poll for which the calling thread has waited, if any. */

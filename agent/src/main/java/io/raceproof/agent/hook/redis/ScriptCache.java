@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ScriptCache {
   private static final int MAX_TOTAL_BYTES = 2 << 20;
+  private static final long ENTRY_BYTES = 192;
   private static final Map<String, Bytes> BODIES_BY_DIGEST = new ConcurrentHashMap<>();
   private static final Set<Bytes> BODIES = ConcurrentHashMap.newKeySet();
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
@@ -27,9 +29,10 @@ final class ScriptCache {
     int bodyIndex = RedisScripts.findBodyIndex(command);
     if (bodyIndex >= 0 && TOTAL_BYTES.get() < MAX_TOTAL_BYTES) {
       Bytes body = command.getArgument(bodyIndex);
-      if (BODIES.add(body)) {
+      if (body.length() < MAX_TOTAL_BYTES - TOTAL_BYTES.get() && BODIES.add(body)) {
         BODIES_BY_DIGEST.put(RedisScripts.computeDigest(body), body);
-        TOTAL_BYTES.addAndGet(body.length());
+        TOTAL_BYTES.addAndGet(ENTRY_BYTES + body.length());
+        AgentMemory.getBudget().addBytes(ENTRY_BYTES + body.length());
       }
     }
   }

@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.redisson;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedissonCommands;
@@ -9,13 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts Redisson's commands to the ones that events hold. Thread-safe. */
 final class CommandConverter {
-  private static final int MAX_SCRIPT_COUNT = 2048;
 
   /** A client's UUID and a thread id. An application's arguments are encoded, never strings. */
   private static final Pattern LOCK_HOLDER = Pattern.compile("[0-9a-f-]{36}:-?\\d+(:write)?");
@@ -32,17 +31,14 @@ final class CommandConverter {
               + "redis.call('hdel', KEYS[1], ARGV[1]); return v",
           RedissonCommands.REMOVE);
 
-  private static final Map<String, String> SCRIPTS_BY_DIGEST = new ConcurrentHashMap<>();
+  private static final BoundedCache<String, String> SCRIPTS_BY_DIGEST = new BoundedCache<>();
 
   private CommandConverter() {}
 
   /** Makes an EVALSHA of Redisson's script cache convert to the EVAL that it replaces. */
   static void addScript(String digest, String script) {
-    if (!SCRIPTS_BY_DIGEST.containsKey(digest)) {
-      if (SCRIPTS_BY_DIGEST.size() >= MAX_SCRIPT_COUNT) {
-        SCRIPTS_BY_DIGEST.clear();
-      }
-      SCRIPTS_BY_DIGEST.put(digest, script);
+    if (SCRIPTS_BY_DIGEST.get(digest) == null) {
+      SCRIPTS_BY_DIGEST.put(digest, script, 2L * digest.length() + script.length());
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
+import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -85,15 +86,20 @@ final class PendingCall {
       return;
     }
     // A ReplayingDecoder's buffer reports unlimited readable bytes.
-    ByteBuf received = input.slice(input.readerIndex(), input.writerIndex() - input.readerIndex());
+    int length = Math.min(input.writerIndex() - input.readerIndex(), RedisSizes.MAX_BYTES);
+    ByteBuf received = input.slice(input.readerIndex(), length);
     RedisValue reply;
     try {
       reply = Resp.readValue(new ByteBufInputStream(received));
     } catch (IOException incomplete) {
+      if (length == RedisSizes.MAX_BYTES && slot != null) {
+        SLOTS.remove(parameters);
+        slot.pending.endOversized();
+      }
       return; // The decoder starts again when more bytes arrive.
     }
     if (slot != null) {
-      slot.pending.addReply(slot.index, reply);
+      slot.pending.addReply(slot.index, reply); if (!(reply instanceof RedisValue.ErrorReply) && slot.pending.replies.length == 1) { SLOTS.remove(parameters); }
     } else if (probe != null) {
       probe.onReply().accept(reply);
     }
@@ -126,6 +132,13 @@ final class PendingCall {
       }
     }
     endCall(null);
+  }
+
+  private synchronized void endOversized() {
+    if (!ended) {
+      ended = true;
+      call.completeOversized();
+    }
   }
 
   private synchronized void endCall(@Nullable Throwable failure) {

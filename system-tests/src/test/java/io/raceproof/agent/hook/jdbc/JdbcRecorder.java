@@ -1,12 +1,12 @@
 package io.raceproof.agent.hook.jdbc;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
+import io.raceproof.agent.weave.BridgeSupport;
+import io.raceproof.agent.weave.HostException;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
@@ -14,11 +14,14 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,12 +44,30 @@ public final class JdbcRecorder implements Backend {
   }
 
   public static Connection openConnection(String url) throws SQLException, IOException {
-    return requireNonNull(
-        DriverAdvice.wrapConnection(
-            DriverManager.getDriver(url),
-            url,
-            null,
-            DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")));
+    Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "");
+    DriverAdvice.addConnection(DriverManager.getDriver(url), url, null, connection);
+    return (Connection) interceptCalls(connection, Connection.class);
+  }
+
+  /** Calls the advice as the woven driver would. */
+  private static Object interceptCalls(Object target, Class<?> type) {
+    return Proxy.newProxyInstance(
+        JdbcRecorder.class.getClassLoader(),
+        new Class<?>[] {type},
+        (proxy, method, arguments) -> {
+          try {
+            Object advised = InterceptionAdvice.interceptCall(target, method, arguments);
+            Object result =
+                advised == null
+                    ? method.invoke(target, arguments)
+                    : BridgeSupport.unmaskNull(advised);
+            return result instanceof Statement
+                ? interceptCalls(result, method.getReturnType())
+                : result;
+          } catch (HostException | InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
   }
 
   /** Runs {@code body} in a trace of its own, and returns its commands. */
