@@ -31,6 +31,7 @@ public final class Hooks {
               "kafka",
               ROOT + "kafka",
               "org.apache.kafka.clients.",
+              "org.apache.kafka.common.utils.",
               "org.springframework.kafka.listener.KafkaMessageListenerContainer"),
           Hook.forLibrary(
               "rabbitmq",
@@ -53,6 +54,13 @@ public final class Hooks {
               "com.sun.net.httpserver."),
           Hook.forBootstrap(
               "jdk-url-connection", ROOT + "urlconnection", "sun.net.www.protocol.http"),
+          Hook.forBootstrap(
+              "http-streams",
+              ROOT + "stream",
+              "sun.net.www.protocol.http.",
+              "sun.net.www.http.",
+              "org.apache.http.",
+              "org.apache.hc."),
           Hook.forLibrary(
               "tomcat", ROOT + "tomcat", "org.apache.coyote.", "org.apache.catalina.connector."),
           Hook.forLibrary("jetty", ROOT + "jetty", "org.eclipse.jetty."),

@@ -3,31 +3,14 @@ package io.raceproof.agent.http;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Copies what is read, and runs {@code onEnd} when the body is complete or abandoned. */
-public final class CapturingInputStream extends InputStream {
+/** Reports what is read to an observer. */
+final class CapturingInputStream extends InputStream {
   private final InputStream source;
-  private final BodyCapture capture;
-  private final Runnable onEnd;
+  private final ResponseObserver observer;
 
-  public CapturingInputStream(InputStream source, BodyCapture capture, Runnable onEnd) {
+  CapturingInputStream(InputStream source, ResponseObserver observer) {
     this.source = source;
-    this.capture = capture;
-    this.onEnd = onEnd;
-  }
-
-  /** Captures up to {@code maxBytes} that the application left unread and the library discards. */
-  public static void captureRemainder(InputStream source, BodyCapture capture, int maxBytes) {
-    try {
-      if (!capture.isComplete()) {
-        byte[] remainder = source.readNBytes(maxBytes);
-        capture.append(remainder, 0, remainder.length);
-        if (remainder.length < maxBytes) {
-          capture.markEnd();
-        }
-      }
-    } catch (IOException expected) {
-      // The stream is closed or broken, so the body stays truncated.
-    }
+    this.observer = observer;
   }
 
   @Override
@@ -41,12 +24,9 @@ public final class CapturingInputStream extends InputStream {
     int count = -1;
     try {
       count = source.read(buffer, offset, length);
-      capture.appendRead(buffer, offset, count);
       return count;
     } finally {
-      if (count < 0 || capture.isComplete()) {
-        onEnd.run();
-      }
+      observer.observeRead(buffer, offset, count);
     }
   }
 
@@ -57,7 +37,7 @@ public final class CapturingInputStream extends InputStream {
 
   @Override
   public void close() throws IOException {
-    onEnd.run();
+    observer.finishCall();
     source.close();
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Copies what is written, before the peer can see it. */
-public class CapturingOutputStream extends OutputStream {
+public final class CapturingOutputStream extends OutputStream {
   private final OutputStream destination;
   private final BodyCapture capture;
 

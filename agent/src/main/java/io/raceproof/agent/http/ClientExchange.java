@@ -131,7 +131,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   }
 
   public InputStream captureResponseBody(InputStream body) {
-    return new CapturingInputStream(body, responseBody, this::finish);
+    return StreamObservers.observeInput(body, new ResponseObserver(this));
   }
 
   /** Lets {@code writer} write the request's whole body to {@code output}, and captures it. */

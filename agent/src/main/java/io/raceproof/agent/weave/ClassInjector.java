@@ -83,6 +83,10 @@ final class ClassInjector {
     return internalName.replace("io/raceproof/agent/", "io/raceproof/injected/");
   }
 
+  static String getOriginalName(String injectedName) {
+    return injectedName.replace("io/raceproof/injected/", "io/raceproof/agent/");
+  }
+
   /** Gives the class, and its references to its own package, their injected names. */
   static byte[] renameForInjection(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);

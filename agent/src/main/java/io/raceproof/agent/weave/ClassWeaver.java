@@ -1,5 +1,6 @@
 package io.raceproof.agent.weave;
 
+import io.raceproof.protocol.codec.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ final class ClassWeaver extends ClassVisitor {
   private final List<AdviceMethod> adviceMethods;
   private final List<AdviceMethod> unmatched;
 
+  record Result(Bytes classFile, List<AdviceMethod> appliedAdvice) {}
+
   private ClassWeaver(
       ClassReader reader, ClassWriter writer, String bridgeName, List<AdviceMethod> advice) {
     super(Opcodes.ASM9, writer);
@@ -40,7 +43,7 @@ final class ClassWeaver extends ClassVisitor {
    *
    * @throws IllegalArgumentException if the class lacks a member that the advice requires
    */
-  static byte[] weaveClass(byte[] classFile, String bridgeName, List<AdviceMethod> advice) {
+  static Result weaveClass(byte[] classFile, String bridgeName, List<AdviceMethod> advice) {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     ClassWeaver weaver = new ClassWeaver(reader, writer, bridgeName, advice);
@@ -51,7 +54,9 @@ final class ClassWeaver extends ClassVisitor {
         throw new IllegalArgumentException("no method " + method);
       }
     }
-    return writer.toByteArray();
+    List<AdviceMethod> applied = new ArrayList<>(advice);
+    applied.removeAll(weaver.unmatched);
+    return new Result(Bytes.wrap(writer.toByteArray()), applied);
   }
 
   @Override

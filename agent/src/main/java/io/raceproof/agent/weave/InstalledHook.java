@@ -64,12 +64,16 @@ final class InstalledHook {
         return null;
       }
       Weaver.checkAgentVisible(loader);
-      byte[] woven = ClassWeaver.weaveClass(classFile, bridgeName, advice);
+      ClassWeaver.Result woven = ClassWeaver.weaveClass(classFile, bridgeName, advice);
+      if (hook.injected() && loader != null) {
+        new ReferenceChecker(injector.readPackage(hook.packageName(), ""), loader)
+            .checkAdvice(woven.appliedAdvice());
+      }
       defineBridge(loader);
       if (loader != null) {
         injector.addReadEdge(module, loader);
       }
-      return woven;
+      return woven.classFile().unwrap();
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
       disable(className + ": " + failure.getMessage());
       return null;

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.apachehttp5;
 
 import io.raceproof.agent.context.Call;
+import io.raceproof.agent.hook.stream.EntityAdvice;
 import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.http.HeaderCapture;
@@ -86,7 +87,8 @@ final class ApacheHttp5Advice {
     if (failure != null) {
       exchange.fail(failure);
     } else if (exchange.consumeResponse(response.getCode(), captureHeaders(response))
-        && response.getEntity() != null) {
+        && response.getEntity() != null
+        && !EntityAdvice.tryObserveEntity(response.getEntity(), exchange)) {
       response.setEntity(new ResponseEntity(response.getEntity(), exchange));
     }
   }

@@ -13,6 +13,7 @@ import io.raceproof.agent.weave.Advice.Thrown;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -90,5 +91,13 @@ final class HttpClientAdvice {
             exchange.fail(failure);
           }
         });
+  }
+
+  /** The client reads the field, and the application this getter of a response's request. */
+  @After(type = "jdk.internal.net.http.HttpRequestImpl", method = "bodyPublisher()")
+  static Optional<?> restorePublisher(@Return Optional<?> publisher) {
+    return publisher.orElse(null) instanceof CapturingPublisher capturing
+        ? Optional.of(capturing.source())
+        : publisher;
   }
 }

@@ -5,21 +5,18 @@ import com.sun.net.httpserver.HttpExchange;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.http.BodyCapture;
-import io.raceproof.agent.http.CapturingInputStream;
-import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.RequestHead;
 import io.raceproof.agent.http.ServerExchange;
-import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
+import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -28,24 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class HttpServerAdvice {
   private static final String CHAIN = "com.sun.net.httpserver.Filter$Chain";
   private static final String EXCHANGE = "sun.net.httpserver.ExchangeImpl";
+  private static final String RESPONSE = "sun.net.httpserver.PlaceholderOutputStream";
 
-  /**
-   * An exchange is found through its response stream. If a filter has replaced that, it is here
-   * under its response headers, which it shares with its implementation.
-   */
-  private static final WeakIdentityMap<Headers, ServerExchange> FILTERED_EXCHANGES =
-      new WeakIdentityMap<>();
-
-  record Handling(ServerExchange exchange, Activation activation, ResponseStream response) {}
+  record Handling(ObservedExchange observed, Activation activation) {}
 
   private HttpServerAdvice() {}
 
   @Before(type = CHAIN, method = "doFilter")
   static @Nullable Handling startExchange(@Argument(0) HttpExchange http) {
-    // The chain calls itself once for each filter, possibly on another thread.
+    // The chain calls itself once for each filter, possibly on another thread or with other
+    // streams.
     if (Tracer.isInsideEntry()
-        || findExchange(http.getResponseBody(), http.getResponseHeaders()) != null
-        || !AgentRuntime.getBackend().isEnabled()) {
+        || !AgentRuntime.getBackend().isEnabled()
+        || !http.getResponseBody().getClass().getName().equals(RESPONSE)
+        || ObservedExchange.findByStream(http.getResponseBody()) != null) {
       return null;
     }
     URI uri = http.getRequestURI();
@@ -56,124 +49,118 @@ final class HttpServerAdvice {
                 http.getRequestMethod(),
                 RequestHead.formatUri(uri.getRawPath(), uri.getRawQuery()),
                 HeaderCapture.wrap(http.getRequestHeaders())));
-
-    InputStream request = http.getRequestBody();
-    ResponseStream response = new ResponseStream(http.getResponseBody(), exchange, request);
-    http.setStreams(
-        new CapturingInputStream(
-            request, exchange.getRequestBody(), () -> drainRequest(request, exchange)),
-        response);
-    return new Handling(exchange, Tracer.activate(exchange.getTask()), response);
+    return new Handling(
+        ObservedExchange.observeStreams(exchange, http.getRequestBody(), http.getResponseBody()),
+        Tracer.activate(exchange.getTask()));
   }
 
   @After(type = CHAIN, method = "doFilter")
-  static void endHandler(
-      @Argument(0) HttpExchange http,
-      @State @Nullable Handling handling,
-      @Thrown @Nullable Throwable failure) {
+  static void endHandler(@State @Nullable Handling handling, @Thrown @Nullable Throwable failure) {
     if (handling == null) {
       return;
     }
     handling.activation.close();
-    handling.exchange.getTask().end();
-    if (failure != null || handling.response.closed) {
-      handling.exchange.finish();
-      FILTERED_EXCHANGES.remove(http.getResponseHeaders());
+    handling.observed.exchange.getTask().end();
+    if (failure != null) {
+      handling.observed.finishExchange();
     }
   }
 
-  @Before(type = EXCHANGE, method = "setStreams")
-  static void registerFiltered(
-      @Field("uos") @Nullable OutputStream output, @Field("rspHdrs") Headers headers) {
-    if (output instanceof ResponseStream response) {
-      FILTERED_EXCHANGES.put(headers, response.exchange);
+  @After(
+      type = {"sun.net.httpserver.FixedLengthInputStream", "sun.net.httpserver.ChunkedInputStream"},
+      method = "readImpl([BII)")
+  static void captureRead(
+      @This Object request,
+      @Argument(0) byte[] buffer,
+      @Argument(1) int offset,
+      @Return int count) {
+    ObservedExchange observed = ObservedExchange.findByStream(request);
+    if (observed != null) {
+      observed.exchange.getRequestBody().appendRead(buffer, offset, count);
     }
   }
 
   @Before(type = EXCHANGE, method = "sendResponseHeaders")
   static void respond(
-      @Field("uos") @Nullable OutputStream output,
+      @Field("uos_orig") @Nullable Object response,
       @Field("rspHdrs") Headers headers,
       @Argument(0) int status,
       @Argument(1) long length) {
-    ServerExchange exchange = findExchange(output, headers);
-    if (exchange != null) {
+    ObservedExchange observed = ObservedExchange.findByStream(response);
+    if (observed != null) {
       // A length of 0 selects chunked encoding, and -1 no body.
-      exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
-      exchange.respond(
-          status, // A value of the weak map must not reference its key.
-          output instanceof ResponseStream
-              ? HeaderCapture.wrap(headers)
-              : HeaderCapture.of(headers),
-          headers::set);
+      observed.exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
+      observed.exchange.respond(status, HeaderCapture.wrap(headers), headers::set);
     }
-  }
-
-  @Before(type = EXCHANGE, method = "close")
-  static void captureUnreadBody(
-      @Field("uos") @Nullable OutputStream output,
-      @Field("rspHdrs") Headers headers,
-      @Field("uis_orig") InputStream request,
-      @Field("sentHeaders") boolean responded) {
-    ServerExchange exchange = findExchange(output, headers);
-    if (exchange != null && responded) {
-      drainRequest(request, exchange);
-    }
-  }
-
-  @After(type = EXCHANGE, method = "close")
-  static void finishExchange(
-      @Field("uos") @Nullable OutputStream output, @Field("rspHdrs") Headers headers) {
-    ServerExchange exchange = findExchange(output, headers);
-    if (exchange != null) {
-      exchange.finish();
-    }
-  }
-
-  private static @Nullable ServerExchange findExchange(
-      @Nullable OutputStream output, Headers responseHeaders) {
-    return output instanceof ResponseStream response
-        ? response.exchange
-        : FILTERED_EXCHANGES.get(responseHeaders);
-  }
-
-  private static void drainRequest(InputStream request, ServerExchange exchange) {
-    CapturingInputStream.captureRemainder(
-        request, exchange.getRequestBody(), BodyCapture.MAX_UNREAD_BYTES);
   }
 
   /** Finishes the exchange with its last byte, since a handler need not close a full response. */
-  static final class ResponseStream extends CapturingOutputStream {
-    private final ServerExchange exchange;
-    private final InputStream request;
-    private volatile boolean closed;
-
-    ResponseStream(OutputStream destination, ServerExchange exchange, InputStream request) {
-      super(destination, exchange.getResponseBody());
-      this.exchange = exchange;
-      this.request = request;
+  @After(type = RESPONSE, method = "write([BII)")
+  static void captureRange(
+      @This Object response,
+      @Argument(0) byte[] buffer,
+      @Argument(1) int offset,
+      @Argument(2) int count,
+      @Thrown @Nullable Throwable failure) {
+    ObservedExchange observed = ObservedExchange.findByStream(response);
+    // A response that a departed client did not receive is still the handler's answer.
+    if (observed == null || failure instanceof RuntimeException) {
+      return;
     }
-
-    @Override
-    public void write(byte[] buffer, int offset, int length) throws IOException {
-      super.write(buffer, offset, length);
-      if (exchange.getResponseBody().isComplete() && exchange.getRequestBody().isComplete()) {
-        exchange.finish();
-      }
+    observed.exchange.getResponseBody().append(buffer, offset, count);
+    if (observed.exchange.getResponseBody().isComplete()
+        && observed.exchange.getRequestBody().isComplete()) {
+      observed.finishExchange();
     }
+  }
 
-    @Override
-    public void close() throws IOException {
-      try {
-        if (!closed && !exchange.getRequestBody().isComplete()) {
-          flush();
-          drainRequest(request, exchange);
-        }
-      } finally {
-        closed = true;
-        exchange.finish();
-        super.close();
+  @After(type = RESPONSE, method = "write([B)")
+  static void captureArray(
+      @This Object response,
+      @Argument(0) byte @Nullable [] buffer,
+      @Thrown @Nullable Throwable failure) {
+    if (buffer != null) {
+      captureRange(response, buffer, 0, buffer.length, failure);
+    }
+  }
+
+  @After(type = RESPONSE, method = "write(I)")
+  static void captureByte(
+      @This Object response, @Argument(0) int value, @Thrown @Nullable Throwable failure) {
+    captureRange(response, new byte[] {(byte) value}, 0, 1, failure);
+  }
+
+  @Before(type = RESPONSE, method = "close()")
+  static void closeResponse(@This OutputStream response) {
+    ObservedExchange observed = ObservedExchange.findByStream(response);
+    if (observed == null) {
+      return;
+    }
+    try {
+      if (!observed.exchange.getRequestBody().isComplete()) {
+        response.flush();
+        observed.drainRequest();
       }
+    } catch (IOException expected) {
+      // The stream's own close() meets the same failure.
+    }
+    observed.finishExchange();
+  }
+
+  @Before(type = EXCHANGE, method = "close")
+  static @Nullable ObservedExchange captureUnreadBody(
+      @Field("uos_orig") @Nullable Object response, @Field("sentHeaders") boolean responded) {
+    ObservedExchange observed = ObservedExchange.findByStream(response);
+    if (observed != null && responded) {
+      observed.drainRequest();
+    }
+    return observed;
+  }
+
+  @After(type = EXCHANGE, method = "close")
+  static void finishExchange(@State @Nullable ObservedExchange observed) {
+    if (observed != null) {
+      observed.finishExchange();
     }
   }
 }

@@ -7,8 +7,9 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import java.util.AbstractList;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
+import java.util.RandomAccess;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -97,35 +98,37 @@ final class ConsumerAdvice {
     return seekToOffset(consumer, partition, commit.offset());
   }
 
-  @After(type = RECORDS + "$ConcatenatedIterable", method = "iterator")
-  static Iterator<ConsumerRecord<?, ?>> trackIterator(
-      @Return Iterator<ConsumerRecord<?, ?>> iterator) {
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return iterator.hasNext();
-      }
-
-      @Override
-      public ConsumerRecord<?, ?> next() {
-        return reachRecord(iterator.next());
-      }
-    };
+  /** The iterators of {@code ConsumerRecords} inherit this method. */
+  @After(type = "org.apache.kafka.common.utils*.AbstractIterator", method = "next()")
+  static void trackElement(@Return @Nullable Object element) {
+    if (element instanceof ConsumerRecord<?, ?> record) {
+      reachRecord(record);
+    }
   }
 
   @After(type = RECORDS, method = "records(Lorg/apache/kafka/common/TopicPartition;)")
   static List<ConsumerRecord<?, ?>> trackList(@Return List<ConsumerRecord<?, ?>> records) {
-    return new AbstractList<>() {
-      @Override
-      public int size() {
-        return records.size();
-      }
+    return records.isEmpty() ? records : Collections.unmodifiableList(new TrackedList(records));
+  }
 
-      @Override
-      public ConsumerRecord<?, ?> get(int index) {
-        return reachRecord(records.get(index));
-      }
-    };
+  /** Hidden inside a list of the class that the library returns. */
+  private static final class TrackedList extends AbstractList<ConsumerRecord<?, ?>>
+      implements RandomAccess {
+    private final List<ConsumerRecord<?, ?>> records;
+
+    TrackedList(List<ConsumerRecord<?, ?>> records) {
+      this.records = records;
+    }
+
+    @Override
+    public int size() {
+      return records.size();
+    }
+
+    @Override
+    public ConsumerRecord<?, ?> get(int index) {
+      return reachRecord(records.get(index));
+    }
   }
 
   private static ConsumerRecord<?, ?> reachRecord(ConsumerRecord<?, ?> record) {

@@ -16,17 +16,31 @@ import okhttp3.Callback;
 import okhttp3.Interceptor;
 import okhttp3.Response;
 
-/** Adds {@link RecordingInterceptor} to every OkHttp client, and follows enqueued calls. */
+/** Adds {@link RecordingInterceptor} to every OkHttp call, and follows enqueued calls. */
 final class OkHttpAdvice {
   private static final RecordingInterceptor INTERCEPTOR = new RecordingInterceptor();
 
+  /** Set while a call collects its interceptors. */
+  private static final ThreadLocal<Boolean> BUILDING_CHAIN = ThreadLocal.withInitial(() -> false);
+
   private OkHttpAdvice() {}
+
+  @Before(
+      type = {"okhttp3.RealCall", "okhttp3.internal.connection.RealCall"},
+      method = "getResponseWithInterceptorChain*")
+  static void beginChain() {
+    BUILDING_CHAIN.set(true);
+  }
 
   /** The interceptor comes last, so that it sees what the application's interceptors send. */
   @After(type = "okhttp3.OkHttpClient", method = "interceptors")
   static List<Interceptor> addInterceptor(@Return List<Interceptor> interceptors) {
+    if (!BUILDING_CHAIN.get()) {
+      return interceptors;
+    }
+    BUILDING_CHAIN.set(false);
     List<Interceptor> extended = new ArrayList<>(interceptors);
-    extended.remove(INTERCEPTOR);
+
     extended.add(INTERCEPTOR);
     return extended;
   }

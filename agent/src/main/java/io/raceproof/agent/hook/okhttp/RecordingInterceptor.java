@@ -8,6 +8,9 @@ import io.raceproof.agent.http.RequestHead;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.clock.CausalContext;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+import okhttp3.FormBody;
 import okhttp3.Headers;
 import okhttp3.Interceptor;
 import okhttp3.MediaType;
@@ -15,6 +18,8 @@ import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
 import okhttp3.ResponseBody;
+import okhttp3.internal.http.RealResponseBody;
+import okio.Buffer;
 import okio.BufferedSink;
 import okio.BufferedSource;
 import okio.Okio;
@@ -63,11 +68,17 @@ final class RecordingInterceptor implements Interceptor {
     return RequestHead.forCall(request.method(), request.url().uri(), headers);
   }
 
-  private static Request traceRequest(Request request, Call call, ClientExchange exchange) {
+  private static Request traceRequest(Request request, Call call, ClientExchange exchange)
+      throws IOException {
     Request.Builder traced =
         request.newBuilder().header(CausalContext.HEADER_NAME, call.formatContextHeader());
     if (request.body() == null) {
       exchange.getRequestBody().markEnd();
+    } else if (request.body() instanceof FormBody form) {
+      // Network interceptors read its fields, and writing it twice has no effect.
+      Buffer content = new Buffer();
+      form.writeTo(content);
+      exchange.writeRequestBody(OutputStream.nullOutputStream(), content::writeTo);
     } else {
       traced.method(request.method(), new CapturingBody(request.body(), exchange));
     }
@@ -85,7 +96,9 @@ final class RecordingInterceptor implements Interceptor {
         Okio.buffer(Okio.source(exchange.captureResponseBody(body.byteStream())));
     return response
         .newBuilder()
-        .body(ResponseBody.create(body.contentType(), body.contentLength(), source))
+        .body(
+            new RealResponseBody(
+                Objects.toString(body.contentType(), null), body.contentLength(), source))
         .build();
   }
 

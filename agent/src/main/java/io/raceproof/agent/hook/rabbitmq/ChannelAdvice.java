@@ -3,6 +3,8 @@ package io.raceproof.agent.hook.rabbitmq;
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.Channel;
 import com.rabbitmq.client.Consumer;
+import com.rabbitmq.client.ExceptionHandler;
+import com.rabbitmq.client.impl.ForgivingExceptionHandler;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -117,5 +119,44 @@ final class ChannelAdvice {
       method = {"basicGet", "basicRecover(Z)"})
   static void countUnwatched(@MethodName String method) {
     AgentRuntime.getBackend().countUnwatched("rabbitmq", method);
+  }
+
+  /** The dispatcher passes the failed consumer to the application's exception handler. */
+  @After(type = "com.rabbitmq.client.impl.AMQConnection", method = "getExceptionHandler()")
+  static ExceptionHandler restoreConsumer(@Return ExceptionHandler handler) {
+    boolean dispatching =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .dropWhile(frame -> !frame.getMethodName().equals("getExceptionHandler"))
+                        .skip(1)
+                        .limit(1)
+                        .anyMatch(
+                            caller ->
+                                caller
+                                    .getClassName()
+                                    .startsWith("com.rabbitmq.client.impl.ConsumerDispatcher")));
+    return dispatching ? new ConsumerFailureHandler(handler) : handler;
+  }
+
+  /** The dispatcher calls no other method. */
+  private static final class ConsumerFailureHandler extends ForgivingExceptionHandler {
+    private final ExceptionHandler delegate;
+
+    ConsumerFailureHandler(ExceptionHandler delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void handleConsumerException(
+        Channel channel, Throwable failure, Consumer consumer, String tag, String methodName) {
+      delegate.handleConsumerException(
+          channel,
+          failure,
+          consumer instanceof TracedConsumer traced ? traced.getDelegate() : consumer,
+          tag,
+          methodName);
+    }
   }
 }

@@ -27,6 +27,10 @@ final class TracedConsumer implements Consumer {
     this.delegate = delegate;
   }
 
+  Consumer getDelegate() {
+    return delegate;
+  }
+
   String getQueue() {
     return queue;
   }

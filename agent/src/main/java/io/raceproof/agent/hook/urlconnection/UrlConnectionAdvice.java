@@ -1,10 +1,11 @@
 package io.raceproof.agent.hook.urlconnection;
 
 import io.raceproof.agent.context.Call;
-import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.RequestHead;
+import io.raceproof.agent.http.ResponseObserver;
+import io.raceproof.agent.http.StreamObservers;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
@@ -29,8 +30,7 @@ final class UrlConnectionAdvice {
   /** One connection's state. A connection is used by one thread at a time. */
   private static final class Progress {
     @Nullable ClientExchange exchange;
-    boolean answered;
-    boolean capturesBody;
+    @Nullable ResponseObserver observer;
   }
 
   private UrlConnectionAdvice() {}
@@ -74,29 +74,30 @@ final class UrlConnectionAdvice {
   }
 
   @After(type = CONNECTION, method = "getOutputStream")
-  static OutputStream captureRequestBody(
-      @This HttpURLConnection connection, @Return OutputStream body) {
+  static void captureRequestBody(@This HttpURLConnection connection, @Return OutputStream body) {
     Progress progress = CALLS.get(connection);
-    return progress == null || progress.exchange == null
-        ? body
-        : new CapturingOutputStream(body, progress.exchange.getRequestBody());
+    if (progress != null && progress.exchange != null) {
+      StreamObservers.observeOutput(body, progress.exchange.getRequestBody());
+    }
   }
 
   @After(type = CONNECTION, method = "getInputStream")
   static void receiveResponse(
       @This HttpURLConnection connection, @Thrown @Nullable Throwable failure) {
     Progress progress = CALLS.get(connection);
-    if (progress == null || progress.exchange == null || progress.answered) {
+    if (progress == null || progress.exchange == null) {
       return;
     }
     // The getters below call getInputStream again, which repeats its outcome without any I/O.
-    progress.answered = true;
+    ClientExchange exchange = progress.exchange;
+    progress.exchange = null;
     try {
       int status = connection.getResponseCode();
-      progress.capturesBody =
-          progress.exchange.consumeResponse(status, HeaderCapture.of(connection.getHeaderFields()));
+      if (exchange.consumeResponse(status, HeaderCapture.of(connection.getHeaderFields()))) {
+        progress.observer = new ResponseObserver(exchange);
+      }
     } catch (IOException | RuntimeException unanswered) {
-      progress.exchange.fail(failure == null ? unanswered : failure);
+      exchange.fail(failure == null ? unanswered : failure);
     }
   }
 
@@ -106,9 +107,9 @@ final class UrlConnectionAdvice {
   static @Nullable InputStream captureResponseBody(
       @This HttpURLConnection connection, @Return @Nullable InputStream body) {
     Progress progress = CALLS.get(connection);
-    if (body == null || progress == null || progress.exchange == null || !progress.capturesBody) {
+    if (body == null || progress == null || progress.observer == null) {
       return body;
     }
-    return progress.exchange.captureResponseBody(body);
+    return StreamObservers.observeInput(body, progress.observer);
   }
 }
