@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks;
 
 import io.raceproof.benchmarks.agent.AgentCommand;
+import io.raceproof.benchmarks.agent.SafetyCommand;
 import io.raceproof.benchmarks.agent.StacksCommand;
 import io.raceproof.benchmarks.burst.BurstCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Option;
       IngestCommand.class,
       AgentCommand.class,
       StacksCommand.class,
+      SafetyCommand.class,
       HotKeyCommand.class,
       SandboxCommand.class,
       BurstCommand.class,

@@ -44,7 +44,10 @@ final class ReferenceChecker {
   /** Throws an {@link IllegalArgumentException} that names the first missing member. */
   void checkAdvice(List<AdviceMethod> adviceMethods) throws IOException {
     for (AdviceMethod advice : adviceMethods) {
-      checkMember(ClassInjector.getOriginalName(advice.owner), advice.name, ClassInjector.getOriginalName(advice.descriptor));
+      checkMember(
+          ClassInjector.getOriginalName(advice.owner),
+          advice.name,
+          ClassInjector.getOriginalName(advice.descriptor));
     }
     while (!unchecked.isEmpty()) {
       for (AbstractInsnNode instruction : unchecked.remove().instructions) {

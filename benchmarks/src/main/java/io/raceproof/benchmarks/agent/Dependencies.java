@@ -31,25 +31,28 @@ final class Dependencies implements AutoCloseable {
       new LoopbackCollector(
           batch ->
               batch.decodeEvents().forEach(event -> eventCount.add(event.kind().eventCount())));
-  private final ServerProcess redis =
-      new ServerProcess(
-          port ->
-              List.of(
-                  System.getProperty("raceproof.redis.server", "redis-server"),
-                  "--bind",
-                  "127.0.0.1",
-                  "--port",
-                  port,
-                  "--save",
-                  "",
-                  "--loglevel",
-                  "warning"));
+  private final ServerProcess redis = startRedis();
 
   Dependencies() throws IOException, InterruptedException {
     server.createContext("/prices", this::computeTotal);
     server.createContext("/v1/traces", this::acceptSpans);
     server.setExecutor(executor);
     server.start();
+  }
+
+  static ServerProcess startRedis() throws IOException, InterruptedException {
+    return new ServerProcess(
+        port ->
+            List.of(
+                System.getProperty("raceproof.redis.server", "redis-server"),
+                "--bind",
+                "127.0.0.1",
+                "--port",
+                port,
+                "--save",
+                "",
+                "--loglevel",
+                "warning"));
   }
 
   int getHttpPort() {

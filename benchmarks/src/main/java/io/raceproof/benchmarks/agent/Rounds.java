@@ -41,19 +41,27 @@ final class Rounds {
   }
 
   private void warmUp(List<Variant> variants) throws InterruptedException, ExecutionException {
+    callConcurrently(
+        variants.stream()
+            .<Callable<Variant>>map(
+                variant ->
+                    () -> {
+                      variant.warmUp(
+                          rate * seconds, getIntervalNanos(), Duration.ofSeconds(warmupSeconds));
+                      return variant;
+                    })
+            .toList());
+  }
+
+  static <T> List<T> callConcurrently(List<Callable<T>> tasks)
+      throws InterruptedException, ExecutionException {
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
-      List<Callable<Variant>> loads = new ArrayList<>();
-      for (Variant variant : variants) {
-        loads.add(
-            () -> {
-              variant.warmUp(rate * seconds, getIntervalNanos(), Duration.ofSeconds(warmupSeconds));
-              return variant;
-            });
+      List<T> results = new ArrayList<>();
+      for (Future<T> result : executor.invokeAll(tasks)) {
+        results.add(result.get());
       }
-      for (Future<?> load : executor.invokeAll(loads)) {
-        load.get();
-      }
+      return results;
     } finally {
       executor.shutdownNow();
     }

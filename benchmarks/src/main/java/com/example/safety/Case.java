@@ -1,0 +1,28 @@
+package com.example.safety;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A workload that runs inside one request.
+ *
+ * @param size the amount of work, or 1 if the case does not scale
+ */
+public record Case(String name, int size, Body body) {
+  /** The result's text must not depend on timing, ports or the agent. */
+  public interface Body {
+    Object runCase(Environment environment, int size) throws Exception;
+  }
+
+  public static List<Case> listCases() {
+    return Stream.of(
+            TaskCases.ALL,
+            FutureCases.ALL,
+            HttpCases.ALL,
+            HttpClientCases.ALL,
+            RedisCases.ALL,
+            JdbcCases.ALL)
+        .flatMap(List::stream)
+        .toList();
+  }
+}

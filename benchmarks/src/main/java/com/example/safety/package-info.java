@@ -1,0 +1,2 @@
+/** Ordinary code that must behave the same with and without the agent. */
+package com.example.safety;
