@@ -12,6 +12,7 @@ import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.EventKind;
 import java.io.IOException;
 import java.net.URI;
@@ -104,26 +105,54 @@ class AgentLifecycleIT {
   }
 
   @Test
-  void hookThatDoesNotFitItsLibraryTurnsOffAndIsReported() throws Exception {
+  void copiedOrStaleContextStartsATraceOfItsOwn() throws Exception {
+    try (HttpApp app = new HttpApp(startApp("-ea"))) {
+      URI uri = URI.create(app.getUrl() + "/mark");
+      long nowMicros = System.currentTimeMillis() * 1000;
+      CausalContext fresh = new CausalContext(7, Label.of(1), nowMicros, nowMicros, 0, false, 0);
+      for (CausalContext context :
+          List.of(fresh, fresh, new CausalContext(8, Label.of(1), 0, 0, 0, false, 0))) {
+        var connection = uri.toURL().openConnection();
+        connection.setRequestProperty(CausalContext.HEADER_NAME, context.formatHeader());
+        connection.getInputStream().close();
+      }
+
+      assertThat(app.waitForEvents(3, event -> event.kind() == EventKind.ENTRY))
+          .map(event -> event.position().traceId())
+          .doesNotHaveDuplicates()
+          .contains(7L)
+          .doesNotContain(8L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "okhttp | okhttp3 | OkHttpClient | '' | no method interceptors",
+        "tomcat | org.apache.coyote | Response | void doWrite(java.nio.ByteBuffer content) {} | no member org.apache.coyote.Response.getRequest"
+      })
+  void hookThatDoesNotFitItsLibraryTurnsOffBeforeItRuns(
+      String library, String packageName, String className, String members, String expectedReason)
+      throws Exception {
     Path source =
         Files.writeString(
-            directory.resolve("OkHttpClient.java"),
-            "package okhttp3; class OkHttpClient { public static void main(String[] arguments) {} }");
+            directory.resolve(className + ".java"),
+            "package %s; class %s { %s public static void main(String[] arguments) {} }"
+                .formatted(packageName, className, members));
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", "-d", directory.toString(), source.toString()))
         .isZero();
-
+    String mainClass = packageName + "." + className;
     try (InstrumentedJvm jvm =
-        new InstrumentedJvm(List.of("-cp", directory.toString(), "okhttp3.OkHttpClient"))) {
+        new InstrumentedJvm(List.of("-cp", directory.toString(), mainClass))) {
       jvm.waitForExit();
 
       assertThat(jvm.getUnwatched())
           .containsExactly(
               new UnwatchedOperation(
-                  "okhttp",
-                  "unsupported version: okhttp3.OkHttpClient: no method interceptors",
-                  1));
+                  library, "unsupported version: " + mainClass + ": " + expectedReason, 1));
     }
   }
 

@@ -7,8 +7,13 @@ import java.util.stream.Stream;
  * A workload that runs inside one request.
  *
  * @param size the amount of work, or 1 if the case does not scale
+ * @param minCommandCount the store commands that a healthy collector must receive
  */
-public record Case(String name, int size, Body body) {
+public record Case(String name, int size, int minCommandCount, Body body) {
+  Case(String name, int size, Body body) {
+    this(name, size, 0, body);
+  }
+
   /** The result's text must not depend on timing, ports or the agent. */
   public interface Body {
     Object runCase(Environment environment, int size) throws Exception;

@@ -32,6 +32,7 @@ final class JdbcCases {
     return new Case(
         name,
         fullSize,
+        fullSize == 1 ? 2 : 0,
         (environment, size) -> {
           try (Connection connection = environment.connectDatabase(scheme);
               Statement statement = connection.createStatement()) {

@@ -20,7 +20,7 @@ final class RedisCases {
           new Case("watched-keys", 5000, RedisCases::watchKeys),
           new Case("held-locks", 10_000, RedisCases::acquireLocks),
           new Case("distinct-scripts", 5000, RedisCases::runScripts),
-          new Case("large-value", 40, RedisCases::storeMebibytes),
+          new Case("large-value", 30, RedisCases::storeMebibytes),
           new Case("long-reply", 1_000_000, RedisCases::readLongList),
           new Case("lettuce-pipeline", 50_000, RedisCases::sendLettucePipeline),
           new Case("lettuce-large-value", 20, RedisCases::storeWithLettuce));
@@ -44,7 +44,7 @@ final class RedisCases {
   private static Object fillHeap(Environment environment, int size) throws Exception {
     try (Jedis redis = environment.connectRedis()) {
       redis.set("item:0", "0");
-      holdFullHeap();
+      sendOnFullHeap(redis);
       String value = "v".repeat(5000);
       long byteCount = 0;
       for (int index = 0; index < size; index++) {
@@ -139,28 +139,28 @@ final class RedisCases {
     }
   }
 
-  /** Leaves the heap without room for 600 ms, which is longer than the agent's threads sleep. */
-  private static void holdFullHeap() throws InterruptedException {
-    Object monitor = new Object();
-    Object[] chain = {};
-    // Linking this call needs heap.
-    Reference.reachabilityFence(chain);
-    for (int length = 1 << 16; length > 0; length /= 16) {
-      try {
-        while (true) {
-          Object[] link = new Object[length];
-          link[0] = chain;
-          chain = link;
-        }
-      } catch (OutOfMemoryError expected) {
-        // Smaller arrays fill the rest.
+  /**
+   * Sends values for a second while the heap has room for Jedis's copy of one, but for no second
+   * copy.
+   */
+  private static void sendOnFullHeap(Jedis redis) throws InterruptedException {
+    byte[] value = new byte[2 << 20];
+    byte[][] filler = new byte[1024][];
+    int count = 0;
+    redis.set(KEY, value);
+    try {
+      for (; count < filler.length; count++) {
+        filler[count] = new byte[512 << 10];
+      }
+    } catch (OutOfMemoryError expected) {
+      for (int index = 1; index <= 6; index++) {
+        filler[index] = filler[0];
       }
     }
-    synchronized (monitor) {
-      for (int count = 0; count < 6; count++) {
-        monitor.wait(100);
-      }
+    for (int index = 0; index < 10; index++) {
+      redis.set(KEY, value);
+      Thread.sleep(100);
     }
-    Reference.reachabilityFence(chain);
+    Reference.reachabilityFence(filler);
   }
 }

@@ -20,7 +20,7 @@ final class Batcher {
   private static final int MIN_BACKLOG_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
-private static final long STALL_MICROS = 15_000_000;
+  private static final long STALL_MICROS = 15_000_000;
 
   private final long emitterId;
   private final EventBuffer buffer;
@@ -169,11 +169,13 @@ private static final long STALL_MICROS = 15_000_000;
   private void finishBatch(Seal seal) {
     long nowMicros = buffer.getClock().readMicros();
     drainedGaps = buffer.getGaps().drainGaps(nowMicros);
-    
-addBatch(seal, drainedGaps, nowMicros); }
 
-/** Changes no count unless the batch reaches the outbox, so that sequences stay contiguous. */
-private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) { long sampledOut = sampledOutEventCount;
+    addBatch(seal, drainedGaps, nowMicros);
+  }
+
+  /** Changes no count unless the batch reaches the outbox, so that sequences stay contiguous. */
+  private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) {
+    long sampledOut = sampledOutEventCount;
     long dropped = droppedEventCount;
     for (Gap gap : gaps) {
       if (gap.cause() == Gap.Cause.SAMPLED_OUT) {
@@ -181,13 +183,17 @@ private void addBatch(Seal seal, List<Gap> gaps, long createdMicros) { long samp
       } else {
         dropped += gap.eventCount();
       }
-    } long batched = batchedEventCount + writer.getEventCount();
+    }
+    long batched = batchedEventCount + writer.getEventCount();
     BatchHeader header =
         new BatchHeader(
             new BatchId(emitterId, nextSequence),
             writer.getEventCount(),
-batchedEventCount, createdMicros,
-            seal, gaps, createLedger(batched, sampledOut, dropped),
+            batchedEventCount,
+            createdMicros,
+            seal,
+            gaps,
+            createLedger(batched, sampledOut, dropped),
             buffer.drainUnwatched());
     // A writer's buffers never shrink.
     BatchWriter nextWriter =
@@ -195,7 +201,8 @@ batchedEventCount, createdMicros,
     outbox.addBatch(header, writer.finishBatch(header), buffer.getClock().readLocalMicros());
     writer = nextWriter;
     drainedGaps = List.of();
-    nextSequence++; previousCreatedMicros = buffer.getClock().readMicros();
+    nextSequence++;
+    previousCreatedMicros = buffer.getClock().readMicros();
     batchedEventCount = batched;
     sampledOutEventCount = sampledOut;
     droppedEventCount = dropped;

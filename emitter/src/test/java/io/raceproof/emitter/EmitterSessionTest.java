@@ -78,6 +78,32 @@ class EmitterSessionTest {
   }
 
   @Test
+  void commandThatNothingCanEndBecomesAGap() {
+    var unused = session.getBuffer().beginCommand(42).hashCode();
+    System.gc();
+    advanceMillis(500);
+
+    assertThat(getLastSeal().inFlight()).isEmpty();
+    assertThat(listGaps()).extracting(Gap::cause).containsExactly(Gap.Cause.HOOK_FAILURE);
+  }
+
+  @Test
+  void ongoingGapCoversEverySealUntilItEnds() {
+    session.getBuffer().setGapOngoing(Gap.Cause.DISABLED, true);
+    advanceMillis(1000);
+    assertThat(listHeaders())
+        .allMatch(
+            header ->
+                header.gaps().get(0).allPatterns()
+                    && header.gaps().get(0).endMicros() >= header.seal().throughMicros());
+
+    session.getBuffer().setGapOngoing(Gap.Cause.DISABLED, false);
+    long endMicros = clock.readMicros();
+    advanceMillis(1000);
+    assertThat(listGaps().stream().mapToLong(Gap::endMicros).max()).hasValue(endMicros - 1);
+  }
+
+  @Test
   void sealListsAHeldEventUntilItsHoldTimesOut() {
     Event event = SampleEvents.createWrite("stock:1", clock.readMicros(), 10);
     emitHeldEvent(event);

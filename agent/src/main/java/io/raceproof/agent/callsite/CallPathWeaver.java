@@ -97,7 +97,7 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
         }
       }
       if (!scheduled && !addedClasses.isEmpty()) {
-        DaemonThreads.startThread("raceproof-weaver", () -> retransformBatch(onWoven));
+        DaemonThreads.startThread("raceproof-weaver", () -> runBatch(onWoven));
       }
     }
   }
@@ -183,8 +183,20 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
         .contains(CalledMethods.hashSignature(method.name, method.desc));
   }
 
+  /** After a full heap, the sites of a batch that was already taken stay on backtraces. */
+  private void runBatch(Runnable onWoven) {
+    while (true) {
+      LockSupport.parkNanos(BATCH_DELAY_NANOS);
+      try {
+        retransformBatch(onWoven);
+        return;
+      } catch (OutOfMemoryError ignored) {
+        // No other thread starts until this one has taken its batch.
+      }
+    }
+  }
+
   private void retransformBatch(Runnable onWoven) {
-    LockSupport.parkNanos(BATCH_DELAY_NANOS);
     Set<String> classNames;
     Set<Integer> signatures;
     synchronized (this) {

@@ -8,6 +8,8 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.util.WeakIdentityMap;
 import java.nio.Buffer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -72,6 +74,29 @@ public final class QueueCalls {
       throws InterruptedException {
     beginWait(queue);
     return receiveElement(queue, queue.poll(timeout, unit));
+  }
+
+  public static <E> int drainTo(BlockingQueue<E> queue, Collection<? super E> target) {
+    return discardTasks(queue, target, queue.drainTo(target));
+  }
+
+  public static <E> int drainTo(
+      BlockingQueue<E> queue, Collection<? super E> target, int maxCount) {
+    return discardTasks(queue, target, queue.drainTo(target, maxCount));
+  }
+
+  /**
+   * A batch belongs to no single trace, so its elements' tasks never run. Returns {@code
+   * drainedCount}.
+   */
+  private static int discardTasks(Queue<?> queue, Collection<?> target, int drainedCount) {
+    HandOffs handOffs = drainedCount == 0 ? null : HAND_OFFS.get(queue);
+    if (handOffs != null && target instanceof ArrayList<?> batch) {
+      AgentRuntime.runGuarded(
+          "jdk-concurrent",
+          () -> batch.subList(batch.size() - drainedCount, batch.size()).forEach(handOffs::cancel));
+    }
+    return drainedCount;
   }
 
   private static <X extends Exception> boolean sendElement(

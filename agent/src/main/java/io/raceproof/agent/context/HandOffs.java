@@ -31,7 +31,7 @@ public final class HandOffs {
     return task;
   }
 
-  /** Undoes the latest {@link #add}, because the queue refused {@code element}. */
+  /** Undoes the latest {@link #add}, because no worker will take {@code element}. */
   public void cancel(Object element) {
     Task task = tasks.removeNewestValue(element);
     if (task != null) {

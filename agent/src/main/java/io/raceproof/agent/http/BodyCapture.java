@@ -95,6 +95,7 @@ public final class BodyCapture {
   synchronized void discardContent() {
     content = Bytes.EMPTY.unwrap();
     length = 0;
+    cleanLength = -1;
     overflowed = true;
     releaseAccount();
   }

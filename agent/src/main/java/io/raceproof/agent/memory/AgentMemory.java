@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * most half, so that finished events find room. Thread-safe.
  */
 public final class AgentMemory {
-  /** Leaves 4 of 32 MiB to fixed tables and the encoder's buffers. */
-  public static final long BUDGET_BYTES = 28 << 20;
+  /** Leaves 8 of 32 MiB to fixed tables, the SQL parser and the encoder's buffers. */
+  public static final long BUDGET_BYTES = 24 << 20;
 
   private static final AtomicLong ACCOUNT_BYTES = new AtomicLong();
 

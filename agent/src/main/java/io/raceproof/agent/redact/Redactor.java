@@ -8,9 +8,11 @@ import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.SpringSessions;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,20 @@ public final class Redactor {
   public static final Redactor DISABLED = new Redactor(null, List.of());
 
   private static final String KEY_FILE_NAME = "redaction.key";
+  private static final int MIN_REMEMBERED_LENGTH = 128;
 
   private final @Nullable Tokenizer tokenizer;
   private final NameClassifier names;
   private final FetchedCredentials fetched;
   private final EntryCredentials credentials;
   private final boolean login;
+  private final boolean forEntry;
+  private volatile @Nullable CleanValue latestClean;
+
+  /**
+   * A value that held no secret while the entry's credentials had the size {@code credentialBytes}.
+   */
+  private record CleanValue(WeakReference<byte[]> content, long credentialBytes) {}
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
     tokenizer = key == null ? null : new Tokenizer(key);
@@ -37,6 +47,7 @@ public final class Redactor {
     fetched = new FetchedCredentials();
     credentials = new EntryCredentials(fetched);
     login = false;
+    forEntry = false;
   }
 
   private Redactor(Redactor base, String path, boolean login) {
@@ -45,6 +56,7 @@ public final class Redactor {
     fetched = base.fetched;
     credentials = new EntryCredentials(path);
     this.login = login;
+    forEntry = true;
   }
 
   /**
@@ -96,7 +108,25 @@ public final class Redactor {
       System.arraycopy(token, 0, key, sessionIdIndex, token.length);
       return key;
     }
-    return redactBytes(Sensitivity.NONE, value);
+    return value.length < MIN_REMEMBERED_LENGTH || !forEntry
+        ? redactBytes(Sensitivity.NONE, value)
+        : redactUnlessRepeated(value);
+  }
+
+  /** An entry often stores, forwards and returns the same document. */
+  private byte[] redactUnlessRepeated(byte[] value) {
+    CleanValue clean = latestClean;
+    long credentialBytes = credentials.estimateBytes();
+    if (clean != null
+        && clean.credentialBytes == credentialBytes
+        && Arrays.equals(clean.content.get(), value)) {
+      return value;
+    }
+    byte[] redacted = redactBytes(Sensitivity.NONE, value);
+    if (redacted == value) {
+      latestClean = new CleanValue(new WeakReference<>(value), credentialBytes);
+    }
+    return redacted;
   }
 
   /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */

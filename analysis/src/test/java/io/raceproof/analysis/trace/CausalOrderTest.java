@@ -37,6 +37,13 @@ class CausalOrderTest {
     assertSoundAndCompletedByJoins(execution);
   }
 
+  @Property(tries = 8)
+  void branchesThatTheClockNoLongerTracksAreExactWithJoinEvents(
+      @ForAll long seed, @ForAll boolean structured) {
+    assertSoundAndCompletedByJoins(
+        new RandomExecution(seed, structured, 3 * Label.MAX_UNJOINED_COUNT));
+  }
+
   @Property(tries = 30)
   void encodedLabelsAreSkippedAndComparedLikeDecodedOnes(@ForAll long seed) {
     RandomExecution execution = new RandomExecution(seed, true, 0);

@@ -10,10 +10,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -104,6 +106,12 @@ final class CartLoad {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/carts/" + user))
             .header("Content-Type", "application/json")
+            .header("Accept", "application/json")
+            .header("X-Request-Id", new UUID(random.nextLong(), random.nextLong()).toString())
+            .header(
+                "Cookie",
+                "locale=en-US; session="
+                    + UUID.nameUUIDFromBytes(("user " + user).getBytes(StandardCharsets.UTF_8)))
             .header(
                 "traceparent", "00-%032x-%016x-01".formatted(random.nextLong(), random.nextLong()))
             .header(CausalContext.HEADER_NAME, createContext(random).formatHeader())

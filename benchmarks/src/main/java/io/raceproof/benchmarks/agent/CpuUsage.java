@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 
@@ -27,12 +29,21 @@ record CpuUsage(
   private static final Pattern EXPORT_THREADS =
       Pattern.compile("raceproof-|BatchSpan|OkHttp|okhttp|Okio");
 
-  /** Returns the usage since the start of {@code process}. */
-  static CpuUsage readUsage(ProcessHandle process) throws IOException {
-    double compilerMicros = 0;
-    double gcMicros = 0;
-    double exportMicros = 0;
-    double contextSwitchCount = 0;
+  /** One thread's name and counters at its latest reading. */
+  record ThreadUsage(String name, double micros, double contextSwitchCount) {}
+
+  /** The JIT compiler's work does not recur in a long-lived service. */
+  double getSteadyMicros() {
+    return totalMicros - compilerMicros;
+  }
+
+  /**
+   * Returns the usage since the start of {@code process}. The process's own counter has a
+   * resolution of 10 ms, so this sums its threads' nanoseconds. {@code threadsById} keeps those
+   * that have ended.
+   */
+  static CpuUsage readUsage(ProcessHandle process, Map<Path, ThreadUsage> threadsById)
+      throws IOException {
     try (DirectoryStream<Path> threads =
         Files.newDirectoryStream(Path.of("/proc", Long.toString(process.pid()), "task"))) {
       for (Path thread : threads) {
@@ -47,19 +58,26 @@ record CpuUsage(
           }
           continue;
         }
-        double micros = Long.parseLong(statistics[0]) / 1000.0;
-        contextSwitchCount += Double.parseDouble(statistics[2]);
-        if (COMPILER_THREADS.matcher(name).lookingAt()) {
-          compilerMicros += micros;
-        } else if (GC_THREADS.matcher(name).lookingAt()) {
-          gcMicros += micros;
-        } else if (EXPORT_THREADS.matcher(name).lookingAt()) {
-          exportMicros += micros;
-        }
+        threadsById.put(
+            thread,
+            new ThreadUsage(
+                name, Long.parseLong(statistics[0]) / 1000.0, Double.parseDouble(statistics[2])));
       }
     }
-    double totalMicros = process.info().totalCpuDuration().orElseThrow().toNanos() / 1000.0;
-    return new CpuUsage(totalMicros, compilerMicros, gcMicros, exportMicros, contextSwitchCount);
+    Collection<ThreadUsage> usages = threadsById.values();
+    return new CpuUsage(
+        usages.stream().mapToDouble(ThreadUsage::micros).sum(),
+        sumMicros(usages, COMPILER_THREADS),
+        sumMicros(usages, GC_THREADS),
+        sumMicros(usages, EXPORT_THREADS),
+        usages.stream().mapToDouble(ThreadUsage::contextSwitchCount).sum());
+  }
+
+  private static double sumMicros(Collection<ThreadUsage> threads, Pattern names) {
+    return threads.stream()
+        .filter(thread -> names.matcher(thread.name).lookingAt())
+        .mapToDouble(ThreadUsage::micros)
+        .sum();
   }
 
   /** Returns the mean usage of the {@code requestCount} requests since {@code earlier}. */

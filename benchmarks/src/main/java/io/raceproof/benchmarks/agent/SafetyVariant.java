@@ -6,6 +6,8 @@ import io.raceproof.emitter.LoopbackCollector;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
@@ -45,6 +47,7 @@ final class SafetyVariant implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Semaphore stall = new Semaphore(0);
   private final AtomicLong probeTraceId = new AtomicLong();
+  private final AtomicLong commandCount = new AtomicLong();
 
   /** Bound but not listening. */
   private final Socket refusingSocket = new Socket();
@@ -71,10 +74,14 @@ final class SafetyVariant implements AutoCloseable {
   /** A service that stops answering or recording gives a failed result, and is replaced. */
   Measurement runCase(Case workload, int size) throws IOException, InterruptedException {
     try {
+      commandCount.set(0);
       String[] reply =
           sendRequest(createRequest("/case/" + workload.name() + "/?" + size)).body().split(" ", 2);
       long heapBytes = Long.parseLong(sendRequest(createRequest("/heap")).body());
       waitUntilRecording();
+      if (mode == Mode.AGENT && commandCount.get() < workload.minCommandCount()) {
+        throw new IOException("only " + commandCount + " commands were recorded");
+      }
       return new Measurement(reply[1], Long.parseLong(reply[0]), heapBytes);
     } catch (IOException failure) {
       service.close();
@@ -125,9 +132,13 @@ final class SafetyVariant implements AutoCloseable {
   private void receiveBatch(Batch batch) {
     if (mode == Mode.STALLED_COLLECTOR) {
       stall.acquireUninterruptibly();
-    } else if (batch.decodeEvents().stream()
-        .anyMatch(event -> event.position().traceId() == probeTraceId.get())) {
-      probeCollected = true;
+      return;
+    }
+    for (Event event : batch.decodeEvents()) {
+      commandCount.addAndGet(event.kind() == EventKind.COMMAND ? 1 : 0);
+      if (event.position().traceId() == probeTraceId.get()) {
+        probeCollected = true;
+      }
     }
   }
 

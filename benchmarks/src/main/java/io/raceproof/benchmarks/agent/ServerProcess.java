@@ -9,13 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** A child process that listens on a free loopback port. */
 final class ServerProcess implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
+  private final Map<Path, CpuUsage.ThreadUsage> threadUsages = new HashMap<>();
   private final Process process;
   private final int port;
   private final Duration startupTime;
@@ -47,7 +50,7 @@ final class ServerProcess implements AutoCloseable {
   }
 
   CpuUsage readCpuUsage() throws IOException {
-    return CpuUsage.readUsage(process.toHandle());
+    return CpuUsage.readUsage(process.toHandle(), threadUsages);
   }
 
   /** Restricts all threads to the last {@code cpuCount} of the CPUs that this JVM may use. */

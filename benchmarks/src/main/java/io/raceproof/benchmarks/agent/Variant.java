@@ -97,7 +97,7 @@ final class Variant implements AutoCloseable {
   Result getResult() throws IOException {
     return new Result(
         name,
-        rounds.stream().map(CpuUsage::totalMicros).toList(),
+        rounds.stream().map(CpuUsage::getSteadyMicros).toList(),
         p99Micros,
         CpuUsage.computeMean(rounds),
         process.readResidentMebibytes(),

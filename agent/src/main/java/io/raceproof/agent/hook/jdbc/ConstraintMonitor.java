@@ -110,7 +110,7 @@ final class ConstraintMonitor {
       connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
       SqlEndpoint.of(schema.identity).refreshTarget(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
-    } catch (Exception | LinkageError failure) {
+    } catch (Exception | Error failure) {
       constraints = SchemaConstraints.UNKNOWN;
       SqlCommand.countUnwatched(
           "constraints of database "

@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.stores.sql.model.SqlDialect;
@@ -25,12 +26,19 @@ final class Templates {
   private static final long BYTES_PER_SQL_CHARACTER = 8;
   private static final int MAX_CACHED_SQL_LENGTH = 4096;
   private static final long PARSE_TIMEOUT_MILLIS = 200;
+  private static final long MODEL_CACHE_BYTES = 3 << 20;
   private static final StatementModel UNPARSED =
       StatementModel.ofKind(StatementModel.Kind.UNPARSED);
   private static final StatementCache MODELS =
-      new StatementCache(AgentRuntime.getBackend().isReplay() ? Runnable::run : createExecutor());
+      new StatementCache(
+          AgentRuntime.getBackend().isReplay() ? Runnable::run : createExecutor(),
+          MODEL_CACHE_BYTES);
   private static final Map<SqlDialect, BoundedCache<String, SqlTemplate>> TEMPLATES =
       new ConcurrentHashMap<>();
+
+  static {
+    AgentMemory.getBudget().addBytes(MODEL_CACHE_BYTES);
+  }
 
   private Templates() {}
 

@@ -25,7 +25,7 @@ record CapturingHandler<T>(BodyHandler<T> handler, ClientExchange exchange)
     };
   }
 
-  private record CapturingSubscriber<T>(BodySubscriber<T> subscriber, ClientExchange exchange)
+  record CapturingSubscriber<T>(BodySubscriber<T> subscriber, ClientExchange exchange)
       implements BodySubscriber<T> {
     @Override
     public CompletionStage<T> getBody() {

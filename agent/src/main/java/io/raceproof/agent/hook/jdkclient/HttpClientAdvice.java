@@ -100,4 +100,19 @@ final class HttpClientAdvice {
         ? Optional.of(capturing.source())
         : publisher;
   }
+
+  /**
+   * The client moves to another thread for a subscriber that it does not know to be non-blocking.
+   */
+  @Before(
+      type = "jdk.internal.net.http.ResponseSubscribers$TrustedSubscriber",
+      method = "needsExecutor(L",
+      replaceArgument = 0,
+      optional = true)
+  static HttpResponse.BodySubscriber<?> unwrapSubscriber(
+      @Argument(0) HttpResponse.BodySubscriber<?> subscriber) {
+    return subscriber instanceof CapturingHandler.CapturingSubscriber<?> capturing
+        ? capturing.subscriber()
+        : subscriber;
+  }
 }

@@ -83,9 +83,12 @@ final class JedisSession {
   }
 
   void beginCommand(RedisCommand command) {
-Probe identityProbe = session.createIdentityProbe(command);
-SentCommand sent = new SentCommand(sentCount - 1);
-if (identityProbe != null) { unanswered.add(sent); sendProbe(sent, identityProbe); }
+    Probe identityProbe = session.createIdentityProbe(command);
+    SentCommand sent = new SentCommand(sentCount - 1);
+    if (identityProbe != null) {
+      unanswered.add(sent);
+      sendProbe(sent, identityProbe);
+    }
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
     if (subscribed) {
@@ -94,7 +97,10 @@ if (identityProbe != null) { unanswered.add(sent); sendProbe(sent, identityProbe
     if (call == null) {
       return;
     }
-    sent.call = call; if (identityProbe == null) { unanswered.add(sent); }
+    sent.call = call;
+    if (identityProbe == null) {
+      unanswered.add(sent);
+    }
     call.passGate().join();
     sendProbe(sent, call.getProbe());
   }
@@ -178,7 +184,9 @@ if (identityProbe != null) { unanswered.add(sent); sendProbe(sent, identityProbe
 
   void failCommands(Completion completion) {
     for (SentCommand sent = unanswered.poll(); sent != null; sent = unanswered.poll()) {
-      if (sent.call != null) { sent.call.failCall(completion); }
+      if (sent.call != null) {
+        sent.call.failCall(completion);
+      }
     }
     answeredCount = sentCount;
   }
@@ -224,14 +232,18 @@ if (identityProbe != null) { unanswered.add(sent); sendProbe(sent, identityProbe
         : Completion.FAILED;
   }
 
-  /** A recorded or probed command. Others are only counted, so that a long pipeline costs no memory. */
+  /**
+   * A recorded or probed command. Others are only counted, so that a long pipeline costs no memory.
+   */
   private static final class SentCommand {
     final long index;
-@Nullable RedisCall call;
+    @Nullable RedisCall call;
 
     /** The unanswered probes: at most one for the identity and one for the pre-image. */
     List<Probe> probes = List.of();
 
-SentCommand(long index) { this.index = index; }
+    SentCommand(long index) {
+      this.index = index;
+    }
   }
 }

@@ -58,7 +58,10 @@ final class CommandWriter {
       CompletableFuture<Void> gate = CompletableFuture.allOf();
       if (call != null) {
         PendingReplies.expectReply(
-            command, reply -> completeCall(command, call, reply), call::failCall, call::completeOversized);
+            command,
+            reply -> completeCall(command, call, reply),
+            call::failCall,
+            call::completeOversized);
         gate = call.passGate();
         addProbe(call.getProbe(), batch);
       }
@@ -76,7 +79,11 @@ final class CommandWriter {
 
   private static @Nullable RedisCall beginCall(
       RedisSession session, RedisCommand<?, ?, ?> command, InterceptedBatch batch) {
-    var converted = LettuceCommands.convertCommand(command); if (converted == null) { session.skipOversizedCommand(); return null; }
+    var converted = LettuceCommands.convertCommand(command);
+    if (converted == null) {
+      session.skipOversizedCommand();
+      return null;
+    }
     if (command.getClass().getName().equals("io.lettuce.core.cluster.ClusterCommand")) {
       session.allowKeylessCommands();
     }

@@ -54,7 +54,8 @@ final class CommandCall implements RedisCall, ContentSource {
     store = endpoint.getStore();
     this.request = request;
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
-listedPattern = KeyListings.trackPattern(step.getTask(), command); this.site = site;
+    listedPattern = KeyListings.trackPattern(step.getTask(), command);
+    this.site = site;
     probe =
         mayProbe && command != null ? PreImageSampler.sampleProbe(endpoint, site, command) : null;
   }

@@ -99,7 +99,10 @@ final class PendingCall {
       return; // The decoder starts again when more bytes arrive.
     }
     if (slot != null) {
-      slot.pending.addReply(slot.index, reply); if (!(reply instanceof RedisValue.ErrorReply) && slot.pending.replies.length == 1) { SLOTS.remove(parameters); }
+      slot.pending.addReply(slot.index, reply);
+      if (!(reply instanceof RedisValue.ErrorReply) && slot.pending.replies.length == 1) {
+        SLOTS.remove(parameters);
+      }
     } else if (probe != null) {
       probe.onReply().accept(reply);
     }

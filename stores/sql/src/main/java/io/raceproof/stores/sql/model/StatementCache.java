@@ -9,13 +9,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Parses each statement template once. Its memory is bounded. Thread-safe. */
 public final class StatementCache {
-  private static final long MAX_CACHED_CHARACTERS = 1 << 20;
+
   private final Map<String, CompletableFuture<StatementModel>> models = new ConcurrentHashMap<>();
-  private final AtomicLong cachedCharacters = new AtomicLong();
+  private final AtomicLong cachedBytes = new AtomicLong();
   private final Executor executor;
+  private final long capacityBytes;
 
   /** Parsing runs on {@code executor}. */
-  public StatementCache(Executor executor) {
+  public StatementCache(Executor executor, long capacityBytes) {
+    this.capacityBytes = capacityBytes;
     this.executor = executor;
   }
 
@@ -31,11 +33,19 @@ public final class StatementCache {
     } catch (RejectedExecutionException saturated) {
       return CompletableFuture.completedFuture(StatementModel.ofKind(StatementModel.Kind.UNPARSED));
     }
-    if (cachedCharacters.addAndGet(template.length()) > MAX_CACHED_CHARACTERS) {
-      cachedCharacters.set(template.length());
+    long sizeBytes = estimateBytes(template);
+    if (cachedBytes.addAndGet(sizeBytes) > capacityBytes) {
+      cachedBytes.set(sizeBytes);
       models.clear();
     }
     models.put(template, model);
     return model;
+  }
+
+  /** A model has a few objects for each column and value. */
+  private static long estimateBytes(String template) {
+    return 512L
+        + template.length()
+        + 128 * template.chars().filter(character -> character == ',').count();
   }
 }

@@ -36,7 +36,7 @@ record BoundStatement(
     SqlSession session,
     Execution execution,
     List<BoundScan> scans) {
-  private static final StatementCache MODELS = new StatementCache(Runnable::run);
+  private static final StatementCache MODELS = new StatementCache(Runnable::run, 64 << 20);
 
   static List<Execution> decodeExecutions(Operation operation) {
     List<SqlStatement> statements = SqlRequest.fromBytes(operation.request()).statements();

@@ -1,0 +1,113 @@
+package io.raceproof.agent.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raceproof.agent.http.BodyCapture;
+import io.raceproof.emitter.MemoryBudget;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AgentMemoryTest {
+  private static final int CAPACITY_BYTES = 8 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(CAPACITY_BYTES);
+  private final List<String> discarded = new ArrayList<>();
+  private final AttachmentTable<String> table = new AttachmentTable<>(discarded::add);
+
+  @BeforeEach
+  void installBudget() {
+    AgentMemory.releaseAll();
+    collectGarbage();
+    AgentMemory.setBudget(budget);
+  }
+
+  @AfterEach
+  void removeBudget() {
+    table.evictAll();
+    AgentMemory.setBudget(new MemoryBudget(Long.MAX_VALUE));
+  }
+
+  @Test
+  void largeAndOptionalReservationsLeaveRoomForOthers() {
+    MemoryAccount bodies = new MemoryAccount();
+    MemoryAccount pipeline = new MemoryAccount();
+
+    assertThat(bodies.tryReserveOptionalBytes(CAPACITY_BYTES / 4)).isTrue();
+    assertThat(bodies.tryReserveOptionalBytes(1)).isFalse();
+    assertThat(pipeline.tryReserveBytes(CAPACITY_BYTES / 8)).isTrue();
+    assertThat(pipeline.tryReserveBytes(1)).isFalse();
+    assertThat(new MemoryAccount().tryReserveBytes(4096)).isTrue();
+  }
+
+  @Test
+  void abandonedAccountsOwnersAndKeysReturnTheirBytes() {
+    MemoryAccount live = new MemoryAccount();
+    new MemoryAccount().tryReserveBytes(1000);
+    live.tryReserveFor(new Object(), 1000);
+    live.tryReserveFor(this, 7);
+    table.addValue(new Object(), "task", 1000);
+    assertThat(budget.getUsedBytes()).isGreaterThan(3000);
+
+    await()
+        .until(
+            () -> {
+              collectGarbage();
+              return budget.getUsedBytes() == 7;
+            });
+    assertThat(discarded).containsExactly("task");
+    Reference.reachabilityFence(live);
+  }
+
+  @Test
+  void accountThatWasPresumedUnreachableCountsAgainIfItSurvives() {
+    MemoryAccount account = new MemoryAccount();
+    account.tryReserveBytes(1000);
+    account.presumeUnreachable();
+    assertThat(budget.getUsedBytes()).isZero();
+
+    collectGarbage();
+    collectGarbage();
+    assertThat(budget.getUsedBytes()).isEqualTo(1000);
+    account.releaseAllBytes();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void valuesOfOneKeyKeepTheirOrder() {
+    List.of("a", "b", "c", "d").forEach(value -> table.addValue(this, value, 0));
+
+    assertThat(table.removeOldestValue(this)).isEqualTo("a");
+    assertThat(table.removeNewestValue(this)).isEqualTo("d");
+    table.addValue(this, "e", 0);
+    assertThat(table.listValues(this, 10)).containsExactly("b", "c", "e");
+    assertThat(table.hasEvicted()).isFalse();
+  }
+
+  @Test
+  void killSwitchFreesBodiesTablesAndCaches() {
+    BodyCapture body = new BodyCapture();
+    BoundedCache<String, String> cache = new BoundedCache<>();
+    body.append(new byte[100_000], 0, 100_000);
+    table.addValue(this, "task", 0);
+    cache.put("key", "value", 1000);
+    assertThat(budget.getUsedBytes()).isGreaterThan(100_000);
+
+    AgentMemory.releaseAll();
+    body.markEnd();
+
+    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(body.isComplete()).isFalse();
+    assertThat(cache.get("key")).isNull();
+    assertThat(List.of(table.claimEviction(), table.claimEviction())).containsExactly(true, false);
+  }
+
+  private static void collectGarbage() {
+    System.gc();
+    AgentMemory.reclaimCollected();
+  }
+}
