@@ -17,12 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/**
- * What one command or call of a run may touch.
- *
- * @param call whether it may take a monitor or thread of another service
- */
-record Footprint(int actor, String stepKey, boolean call, List<Access> accesses) {
+/** What one command or call of a run may touch. */
+record Footprint(int actor, String stepKey, List<Access> accesses) {
   /** What can change if two operations of different actors swap, in ascending order. */
   enum Dependence {
     NONE,
@@ -50,10 +46,7 @@ record Footprint(int actor, String stepKey, boolean call, List<Access> accesses)
         .map(
             step ->
                 new Footprint(
-                    step.actorIndex(),
-                    step.stepKey(),
-                    step.event().kind() == EventKind.CALL,
-                    listAccesses(step.event(), completed)))
+                    step.actorIndex(), step.stepKey(), listAccesses(step.event(), completed)))
         .toList();
   }
 

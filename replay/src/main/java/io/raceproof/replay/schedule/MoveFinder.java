@@ -10,6 +10,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class MoveFinder {
   private final Map<EventId, Integer> sleepCounts = new HashMap<>();
 
   private boolean orderAmbiguous;
+  private @Nullable EventId lastReleasedId;
 
   MoveFinder(RunContext context, Schedule schedule, RunLog log) {
     this.context = context;
@@ -90,7 +92,10 @@ final class MoveFinder {
 
   /** Logs the events that the previous move completed. */
   void collectEvents() {
-    for (Event event : testbed.takeCompletedEvents()) {
+    List<Event> events = new ArrayList<>(testbed.takeCompletedEvents());
+    // A statement that waited for a lock may report before the commit that released it.
+    events.sort(Comparator.comparing(event -> !event.getId().equals(lastReleasedId)));
+    for (Event event : events) {
       RunStep step = log.addCompletion(event);
       sleepCounts.clear();
       if (Events.isPublish(event)) {
@@ -211,6 +216,7 @@ final class MoveFinder {
     }
     timeouts.fireExpiriesBefore(command);
     log.addRelease(command, RunStep.Execution.LIVE);
+    lastReleasedId = command.getId();
     testbed.releaseGate(gate);
   }
 

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * preemption, so that a counter in every service does not multiply the runs.
  */
 public final class ScheduleSearch {
-  /** Of the calls before a preemption that blocks, this many are tried as earlier points. */
-  private static final int MAX_CALL_POINT_COUNT = 3;
-
   /** Keeps production's order within every bound on the search. */
   private static final int MAX_RUNS_BEFORE_PRODUCTION = 8;
 
@@ -44,6 +41,7 @@ public final class ScheduleSearch {
   /** The operations that were seen to hold or wait for a lock that no command shows. */
   private final Set<String> exclusiveStepKeys = new HashSet<>();
 
+  private final Map<LockWait, Interleaving> waits = new HashMap<>();
   private final Set<Schedule> takenSchedules = new HashSet<>();
   private final Map<Schedule, List<Footprint>> blockedRuns = new HashMap<>();
   private final Deque<Schedule> serialSchedules = new ArrayDeque<>();
@@ -68,7 +66,11 @@ public final class ScheduleSearch {
       List<Integer> turns,
       int preemptionCount,
       boolean contested,
-      int sequenceNumber) {}
+      int sequenceNumber) {
+    boolean isEarlierPreemption() {
+      return delayed.position() < race.earlier().position();
+    }
+  }
 
   public ScheduleSearch(ReplayPlan plan, Counterparts counterparts) {
     this.plan = plan;
@@ -139,30 +141,9 @@ public final class ScheduleSearch {
     }
   }
 
-  /** Where {@code run} left {@code turns}, one actor waited for the one that moved instead. */
-  private void addExclusion(List<Integer> turns, List<Footprint> run) {
-    int index = 0;
-    while (index < Math.min(turns.size(), run.size())
-        && run.get(index).actor() == turns.get(index)) {
-      index++;
-    }
-    if (index == Math.min(turns.size(), run.size())) {
-      return;
-    }
-    int waiter = turns.get(index);
-    int holder = run.get(index).actor();
-    List<Footprint> exclusive = new ArrayList<>(List.of(run.get(index)));
-    run.stream()
-        .limit(index)
-        .filter(each -> each.actor() == holder)
-        .reduce((earlier, later) -> later)
-        .ifPresent(exclusive::add);
-    run.stream()
-        .skip(index)
-        .filter(each -> each.actor() == waiter)
-        .findFirst()
-        .ifPresent(exclusive::add);
-    if (exclusiveStepKeys.addAll(exclusive.stream().map(Footprint::stepKey).toList())) {
+  private void addWait(LockWait wait) {
+    waits.put(wait, new Interleaving(wait.run(), actorCount, exclusiveStepKeys));
+    if (exclusiveStepKeys.addAll(wait.listStepKeys())) {
       explored.clear();
       reversals.clear();
       runs.forEach(this::addInterleaving);
@@ -179,25 +160,14 @@ public final class ScheduleSearch {
   }
 
   private @Nullable Schedule pollSchedule() {
-    if (currentReversal != null && !isExplored(currentReversal.turns, false)) {
-      Reversal failed = currentReversal;
-      List<Footprint> blockedRun =
-          blockedRuns.get(OperationOrder.createSchedule(failed.turns, actorCount));
-      addEarlierPreemption(failed, blockedRun != null);
-      if (blockedRun != null) {
-        addExclusion(failed.turns, blockedRun);
-      }
+    if (currentReversal != null) {
+      reviewReversal(currentReversal);
     }
     currentReversal = null;
     if (!serialSchedules.isEmpty()) {
       return serialSchedules.remove();
     }
-    Reversal next = reversals.peek();
-    for (;
-        next != null && isExplored(next.turns, next.preemptionCount <= 1);
-        next = reversals.peek()) {
-      reversals.remove();
-    }
+    Reversal next = peekReversal();
     if (runs.stream()
         .map(run -> run.stream().map(Footprint::actor).toList())
         .anyMatch(
@@ -216,6 +186,34 @@ public final class ScheduleSearch {
     return next == null ? null : OperationOrder.createSchedule(next.turns, actorCount);
   }
 
+  /** Continues from a run that did not follow {@code reversal}. */
+  private void reviewReversal(Reversal reversal) {
+    List<Footprint> blockedRun =
+        blockedRuns.get(OperationOrder.createSchedule(reversal.turns, actorCount));
+    if (!isExplored(reversal.turns, false)) {
+      addEarlierPreemptions(reversal, blockedRun != null);
+    }
+    if (blockedRun != null) {
+      LockWait.find(blockedRun, reversal.turns).ifPresent(this::addWait);
+    }
+  }
+
+  /** Discards the first reversals while they have run or are known to block. */
+  private @Nullable Reversal peekReversal() {
+    while (!reversals.isEmpty()) {
+      Reversal next = reversals.element();
+      if (isExplored(next.turns, next.preemptionCount <= 1 && !next.isEarlierPreemption())) {
+        reversals.remove();
+      } else if (waits.entrySet().stream()
+          .anyMatch(wait -> wait.getKey().blocks(next.turns, wait.getValue()))) {
+        addEarlierPreemptions(reversals.remove(), true);
+      } else {
+        return next;
+      }
+    }
+    return null;
+  }
+
   private boolean isExplored(List<Integer> turns, boolean strict) {
     return explored.stream().anyMatch(interleaving -> interleaving.allowsPrefix(turns, strict));
   }
@@ -225,21 +223,23 @@ public final class ScheduleSearch {
    * needs. It took that with an earlier conflicting command or, if the run was blocked outside any
    * gate, at a point that no command shows: a monitor, a server's only thread or a row lock.
    */
-  private void addEarlierPreemption(Reversal failed, boolean blocked) {
+  private void addEarlierPreemptions(Reversal failed, boolean blocked) {
+    if (failed.isEarlierPreemption()) {
+      return;
+    }
     Interleaving source = failed.source;
     List<Interleaving.Node> operations = source.listOperations(failed.delayed.getActor());
-    int callCount = 0;
-    for (int position = failed.race.earlier().position() - 1; position >= 0; position--) {
+    // The earliest point goes first: if it blocks, its wait covers the later ones.
+    for (int position = 0; position < failed.delayed.position(); position++) {
       Interleaving.Node operation = operations.get(position);
       boolean mayAcquire =
           blocked
-              ? (operation.footprint().call() && ++callCount <= MAX_CALL_POINT_COUNT)
+              ? exclusiveStepKeys.contains(operation.footprint().stepKey())
                   || source.hasConflict(operation)
                   || (position > 0 && source.hasConflict(operations.get(position - 1)))
               : operation.conflictsWith(failed.race.later());
-      if (mayAcquire && position < failed.delayed.position()) {
+      if (mayAcquire) {
         addReversal(source, failed.race, operation);
-        return;
       }
     }
   }
