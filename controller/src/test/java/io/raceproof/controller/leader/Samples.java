@@ -122,6 +122,8 @@ final class Samples {
                 key + " lost an update",
                 List.of(key),
                 List.of(rootCauses)),
+            null,
+            null,
             evidence,
             actors,
             List.of(),

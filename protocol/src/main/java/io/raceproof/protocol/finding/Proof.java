@@ -8,16 +8,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A harm that a replay reproduced: the content of a report, and the schedule that a rerun follows.
  *
+ * @param explanation null, like {@code certificate}, in a proof that release 0.1.0 stored
  * @param liveServices the processes whose real builds ran
  * @param borrowedEvents the reads and calls that the replay needed beyond its candidate's traces
  * @param readerExamples the readers that the replay consulted
  */
 public record Proof(
     Diagnosis diagnosis,
+    @Nullable Explanation explanation,
+    @Nullable Certificate certificate,
     Evidence evidence,
     List<Actor> actors,
     List<ScheduleStep> schedule,
@@ -37,6 +41,8 @@ public record Proof(
   public Proof withFetchedEvidence(List<Event> events, List<ReaderExamples> examples) {
     return new Proof(
         diagnosis,
+        explanation,
+        certificate,
         evidence,
         actors,
         schedule,

@@ -179,7 +179,7 @@ public final class LiveSet {
             });
   }
 
-  private boolean canRun(Event event) {
+  boolean canRun(Event event) {
     return recording
         .streamEnclosingEntries(event)
         .allMatch(entry -> inCatalog.test(entry.origin().service()));

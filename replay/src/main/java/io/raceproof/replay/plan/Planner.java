@@ -133,6 +133,7 @@ public final class Planner {
           recording.getTrace(actors.roots().get(rootIndex).position().traceId()).events()) {
         int actor = actors.findActor(rootIndex, event.position().label());
         addWithDeliveries(
+            recording,
             event,
             eventsByActor.get(actor == RunStep.SHARED_ACTOR ? actors.size() : actor),
             assignedTraceIds);
@@ -143,7 +144,7 @@ public final class Planner {
       recording
           .getTrace(followUp.entry().position().traceId())
           .events()
-          .forEach(event -> addWithDeliveries(event, events, assignedTraceIds));
+          .forEach(event -> addWithDeliveries(recording, event, events, assignedTraceIds));
     }
     LiveSet liveSet = new LiveSet(recording, eventsByActor, declarations, inCatalog);
     liveSet.addRequired(
@@ -161,6 +162,38 @@ public final class Planner {
         new IssueOrder(recording).listActors(actors, first, second));
   }
 
+  /**
+   * Plans the trace {@code traceId} alone, with the paths to its {@code required} events live where
+   * the catalog allows.
+   */
+  public static ReplayPlan planProbe(
+      ReplayPlan parent,
+      List<Trace> traces,
+      long traceId,
+      Predicate<String> inCatalog,
+      Predicate<Event> required) {
+    Recording recording = new Recording(traces);
+    Trace trace = recording.getTrace(traceId);
+    List<List<Event>> eventsByActor = List.of(new ArrayList<>(), List.of());
+    Set<Long> assignedTraceIds = new HashSet<>(Set.of(traceId));
+    trace
+        .events()
+        .forEach(
+            event -> addWithDeliveries(recording, event, eventsByActor.get(0), assignedTraceIds));
+    LiveSet liveSet = new LiveSet(recording, eventsByActor, parent.declarations(), inCatalog);
+    liveSet.addRequired(
+        eventsByActor.get(0).stream().filter(required).filter(liveSet::canRun).toList());
+    return new ReplayPlan(
+        recording,
+        parent.declarations(),
+        parent.contested(),
+        new ActorSet.Traces(List.of(trace.findRootEntry().orElseThrow())),
+        eventsByActor,
+        liveSet,
+        parent.argumentNoise(),
+        List.of());
+  }
+
   private Resource getContested() {
     return first.accesses().stream()
         .map(Access::resource)
@@ -169,7 +202,8 @@ public final class Planner {
         .withoutField();
   }
 
-  private void addWithDeliveries(Event event, List<Event> events, Set<Long> assignedTraceIds) {
+  private static void addWithDeliveries(
+      Recording recording, Event event, List<Event> events, Set<Long> assignedTraceIds) {
     events.add(event);
     if (!Events.isPublish(event)) {
       return;
@@ -179,7 +213,7 @@ public final class Planner {
         recording
             .getTrace(delivery.position().traceId())
             .events()
-            .forEach(each -> addWithDeliveries(each, events, assignedTraceIds));
+            .forEach(each -> addWithDeliveries(recording, each, events, assignedTraceIds));
       }
     }
   }

@@ -1,23 +1,21 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
-import io.raceproof.protocol.witness.PatternUsage;
-import io.raceproof.replay.oracle.HarmOracle;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
-import io.raceproof.sandbox.testbed.SandboxLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,20 +32,20 @@ final class Exploration {
   private final RunContext context;
   private final ReplayPlan plan;
   private final Runner runner;
-  private final HarmOracle oracle;
+
   private final Options options;
   private final ReferenceRuns references;
   private final SuspectJudge judge;
   private final List<RunStep> suspectSteps = new ArrayList<>();
   private Verdict.@Nullable Inconclusive firstDoubt;
 
-  Exploration(RunContext context, HarmOracle oracle, Options options) throws IOException {
+  Exploration(RunContext context, Options options) throws IOException {
     this.context = context;
-    this.oracle = oracle;
+
     this.options = options;
     plan = context.plan();
     runner = new Runner(context, options.reuse);
-    references = new ReferenceRuns(context, runner, oracle, options);
+    references = new ReferenceRuns(runner);
     judge = new SuspectJudge(context, runner, references, options, this::addDoubt);
   }
 
@@ -64,24 +62,7 @@ final class Exploration {
         && context.testbed().hasFreshProcesses()) {
       judge.runCold();
     }
-    return options.reuse == ProcessReuse.SCREENING ? screenSchedules() : searchSchedules();
-  }
-
-  /** Returns a refutation, or throws {@link StateLeakException}. */
-  private Verdict screenSchedules() throws IOException {
-    try {
-      Verdict verdict = searchSchedules();
-      for (int actor : plan.listActors()) {
-        references.checkRepeatable(List.of(actor));
-      }
-      if (verdict instanceof Verdict.Refuted && !judge.hasScreeningFailed()) {
-        return verdict;
-      }
-      throw new StateLeakException(ProcessReuse.NONE, judge.getHarmlessRuns());
-    } catch (SandboxException e) {
-      SandboxLog.printLine("host", e);
-      throw new StateLeakException(ProcessReuse.NONE);
-    }
+    return judge.completeVerdict(searchSchedules());
   }
 
   private Verdict searchSchedules() throws IOException {
@@ -142,8 +123,8 @@ final class Exploration {
         plan.actors().size() == 2
             && (!context.outsideOrder().isEmpty()
                 || !plan.issueOrder().isEmpty()
-                || oracle.constrainsWriteOrder(
-                    references.streamSteps().map(RunStep::event).toList()));
+                || InvariantEvaluator.constrainsWriteOrder(
+                    plan.declarations(), references.streamSteps().map(RunStep::event).toList()));
     orders.stream()
         .filter(order -> order.size() == plan.actors().size())
         .forEach(
@@ -155,11 +136,11 @@ final class Exploration {
 
   private Optional<Proof> runSuspect(ScheduleSearch search, Schedule schedule) throws IOException {
     try {
-      RunResult screened = options.screenedRuns.get(schedule);
-      RunResult suspect = screened == null ? runner.execute(schedule) : screened;
+
+      RunResult suspect = runner.execute(schedule);
       search.addResult(schedule, suspect);
       suspectSteps.addAll(suspect.operations());
-      return screened == null ? judge.proveHarm(schedule, suspect) : Optional.empty();
+      return judge.proveHarm(schedule, suspect);
     } catch (SandboxException e) {
       addDoubt(e.toVerdict());
       return Optional.empty();
@@ -243,14 +224,9 @@ final class Exploration {
    *     rerun
    */
   record Options(
-      List<PatternUsage> patternUsages,
-      boolean recordedBuild,
-      ProvenCauses provenCauses,
-      ProcessReuse reuse,
-      Map<Schedule, RunResult> screenedRuns) {
-    Options withLessReuse(StateLeakException leak) {
-      return new Options(
-          patternUsages, recordedBuild, provenCauses, leak.getNextReuse(), leak.getHarmlessRuns());
+      ReaderSource readers, boolean recordedBuild, ProvenCauses provenCauses, ProcessReuse reuse) {
+    Options withoutReuse() {
+      return new Options(readers, recordedBuild, provenCauses, ProcessReuse.NONE);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
@@ -8,6 +9,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Actor;
+import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Outcome;
@@ -19,11 +21,9 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
-import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.run.Experiment;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.stores.api.GeneratedKeys;
@@ -41,34 +41,34 @@ final class ProofBuilder {
   private static final int MAX_STATE_KEY_COUNT = 12;
 
   private final RunContext context;
-  private final Experiment experiment;
+  private final Certificate certificate;
   private final Judgment.Harmful harm;
   private final RunResult suspect;
 
-  /** {@code suspect} is the experiment's suspect run, with its state after each step. */
-  ProofBuilder(
-      RunContext context, Experiment experiment, Judgment.Harmful harm, RunResult suspect) {
+  /** {@code suspect} repeats the certificate's suspect run, with its state after each step. */
+  ProofBuilder(RunContext context, Judgment.Harmful harm, RunResult suspect) {
     this.context = context;
-    this.experiment = experiment;
+    certificate = harm.certificate();
     this.harm = harm;
     this.suspect = suspect;
   }
 
   Proof build() {
     ReplayPlan plan = context.plan();
-    boolean onlyIssueOrder =
-        harm.diagnosis().harm() == Harm.ORDER_VIOLATION && !plan.issueOrder().isEmpty();
+    boolean onlyIssueOrder = certificate.issueOrder().size() == plan.actors().size();
     List<Run> references =
-        experiment.serialRuns().stream()
+        certificate.references().stream()
             .filter(
                 run ->
                     onlyIssueOrder
-                        ? run.actorOrder().equals(plan.issueOrder())
+                        ? run.actorOrder().equals(certificate.issueOrder())
                         : run.actorOrder().size() == plan.actors().size())
             .toList();
     List<String> keys = listDistinguishingKeys(references);
     return new Proof(
         harm.diagnosis(),
+        harm.explanation(),
+        certificate,
         wasObserved() ? Evidence.OBSERVED : Evidence.PREDICTED,
         plan.listActors().stream().map(this::describeActor).toList(),
         describeSchedule(),
@@ -123,7 +123,7 @@ final class ProofBuilder {
     for (int index = 0; index < steps.size(); index++) {
       RunStep step = steps.get(index);
       boolean relevant =
-          harm.marks().containsKey(index)
+          certificate.marks().containsKey(index)
               || (step.event().kind() == EventKind.COMMAND
                   && (Events.isPublish(step.event())
                       // A SQL write inside a transaction has no access until its commit.
@@ -142,7 +142,7 @@ final class ProofBuilder {
                 step.event().site(),
                 StepText.describeOperation(step.event()),
                 StepText.describeResult(step.event()),
-                harm.marks().getOrDefault(index, ScheduleStep.Mark.NONE),
+                certificate.marks().getOrDefault(index, ScheduleStep.Mark.NONE),
                 describeState(suspect.statesAfterSteps().get(index), listStoredResources())));
       }
     }
@@ -155,7 +155,7 @@ final class ProofBuilder {
    */
   private boolean wasObserved() {
     List<Optional<Event>> recorded =
-        harm.marks().keySet().stream()
+        certificate.marks().keySet().stream()
             .sorted()
             .map(
                 index ->
@@ -208,7 +208,7 @@ final class ProofBuilder {
     Set<String> storedKeys =
         Stream.concat(
                 suspect.statesAfterSteps().stream(),
-                experiment.serialRuns().stream().map(Run::finalState))
+                certificate.references().stream().map(Run::finalState))
             .flatMap(state -> state.entries().stream())
             .map(entry -> entry.key().key())
             .collect(Collectors.toSet());

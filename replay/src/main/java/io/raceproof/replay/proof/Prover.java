@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
@@ -9,7 +10,6 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
-import io.raceproof.replay.oracle.HarmOracle;
 import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.Planner;
@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +49,8 @@ public final class Prover {
   private final Declarations declarations;
   private final ProvenCauses provenCauses;
 
-  @SuppressWarnings("UnusedVariable")
   private final ReaderSource readers;
 
-  private final HarmOracle oracle;
   private ProcessReuse lastReuse = ProcessReuse.WARM;
 
   /** If not null, a divergence ends the proof instead of restarting processes more often. */
@@ -70,7 +67,6 @@ public final class Prover {
     this.testbed = testbed;
     this.stores = stores;
     this.declarations = declarations;
-    oracle = new HarmOracle(declarations);
   }
 
   /** Returns a prover for variants of the last {@code proof}, on the processes that it left. */
@@ -144,16 +140,17 @@ public final class Prover {
     return explorePlan(
         plan,
         new Exploration.Options(
-            candidate.patternUsages(),
+            readers,
             recordedBuild,
             provenCauses,
-            Objects.requireNonNullElse(fixedReuse, ProcessReuse.WARM),
-            Map.of()));
+            Objects.requireNonNullElse(fixedReuse, ProcessReuse.WARM)));
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
     OutsideOrder order = new OutsideOrder(plan);
-    return order.rulesOutHarm() && !oracle.constrainsWriteOrder(plan.eventsByActor().get(0));
+    return order.rulesOutHarm()
+        && !InvariantEvaluator.constrainsWriteOrder(
+            plan.declarations(), plan.eventsByActor().get(0));
   }
 
   private Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
@@ -181,12 +178,12 @@ public final class Prover {
               "point services." + origin.service() + ".command at the deployed build");
         }
       }
-      return new Exploration(context, oracle, options).explore();
+      return new Exploration(context, options).explore();
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
       return fixedReuse == null
-          ? explorePlan(plan, options.withLessReuse(e))
+          ? explorePlan(plan, options.withoutReuse())
           : new Verdict.Inconclusive("The variant diverges from its recording", "");
     } catch (SandboxException e) {
       return e.toVerdict();

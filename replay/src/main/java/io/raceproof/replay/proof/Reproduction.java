@@ -1,18 +1,14 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.SandboxException;
-import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.protocol.run.Run;
-import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that turn a first harmful run into evidence. Not thread-safe. */
@@ -35,11 +31,10 @@ final class Reproduction {
 
   /** If this run shows the harm that the search finds, the proof needs no restart. */
   void runProductionOrder() throws IOException {
-    Schedule schedule =
-        ScheduleSearch.estimateProductionSchedule(context.plan(), context.counterparts());
+    Schedule schedule = estimateProductionSchedule();
     try {
       coldRun = runner.execute(schedule);
-      references.checkRepeatable(schedule, coldRun);
+      runner.checkRepeatable(schedule, coldRun);
     } catch (SandboxException e) {
       // Without the repetition, the solo runs must show what the processes remember.
       coldRun = null;
@@ -48,53 +43,41 @@ final class Reproduction {
   }
 
   /**
-   * Reproduces the harm of {@code first}, learns the noise, and returns the last run, which must be
-   * judged again.
+   * Reproduces {@code diagnosis}, the harm of {@code first}, twice more, and returns the last run.
    */
-  RunResult reproduceHarm(Schedule schedule, RunResult first, Diagnosis diagnosis)
-      throws IOException {
-    for (RunResult serial : references.listSerialResults()) {
-      references.checkRepeatable(serial.run().actorOrder());
+  TrialJudge.JudgedRun reproduceHarm(
+      TrialJudge judge, TrialJudge.JudgedRun first, Diagnosis diagnosis) throws IOException {
+    for (List<Integer> order : references.listOrders()) {
+      if (order.size() == context.plan().actors().size()) {
+        references.checkRepeatable(order);
+      }
     }
     if (options.recordedBuild()) {
       runner.checkFidelity();
     }
-    requireHarm(runner.execute(schedule), diagnosis);
-    Optional<Run> perturbed = runner.executeProbe(schedule.withPerturbation(Perturbation.ALL));
-    RunResult third = runner.executeForReport(schedule, needsRestart(diagnosis));
+    Schedule schedule = first.schedule();
+    requireHarm(judge.judgeRepetition(first, schedule, runner.execute(schedule)), diagnosis);
+    // A new report needs one reproduction on processes that no earlier run can have changed.
+    boolean needsRestart =
+        options.recordedBuild()
+            && !options.provenCauses().containsAll(diagnosis, context.plan().liveSet().getOrigins())
+            && (coldRun == null
+                || coldRun.doubt() != null
+                || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
+    TrialJudge.JudgedRun third =
+        judge.judgeRepetition(first, schedule, runner.executeForReport(schedule, needsRestart));
     requireHarm(third, diagnosis);
-
-    // Each repetition has other processes than its run, so that a process's id shows as noise too.
-    perturbed.ifPresent(
-        run -> List.of(first, third).forEach(original -> references.addRepetition(original, run)));
-    references.repeatRuns();
     return third;
   }
 
-  /** A new report needs one reproduction on processes that no earlier run can have changed. */
-  private boolean needsRestart(Diagnosis diagnosis) throws IOException {
-    if (!options.recordedBuild()
-        || options.provenCauses().containsAll(diagnosis, context.plan().liveSet().getOrigins())) {
-      return false;
-    }
-    return coldRun == null
-        || findSameHarm(coldRun, diagnosis)
-            .filter(
-                cold ->
-                    cold.resources().equals(diagnosis.resources())
-                        || !Collections.disjoint(cold.rootCauses(), diagnosis.rootCauses()))
-            .isEmpty();
+  private Schedule estimateProductionSchedule() {
+    return ScheduleSearch.estimateProductionSchedule(context.plan(), context.counterparts());
   }
 
-  private Optional<Diagnosis> findSameHarm(RunResult result, Diagnosis expected)
-      throws IOException {
-    return result.doubt() == null && references.judgeRun(result) instanceof Judgment.Harmful harmful
-        ? Optional.of(harmful.diagnosis()).filter(found -> found.harm() == expected.harm())
-        : Optional.empty();
-  }
-
-  private void requireHarm(RunResult repeated, Diagnosis expected) throws IOException {
-    if (findSameHarm(repeated, expected).isEmpty()) {
+  private void requireHarm(TrialJudge.JudgedRun repeated, Diagnosis expected) {
+    if (repeated.result().doubt() != null
+        || !(repeated.judgment() instanceof Judgment.Harmful harmful
+            && harmful.diagnosis().harm() == expected.harm())) {
       throw runner.explainDivergence(
           "The harm did not reproduce three times: " + expected.summary(),
           "run raceproof doctor to find an input that is not recorded");

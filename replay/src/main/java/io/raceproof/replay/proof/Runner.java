@@ -5,8 +5,6 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.SandboxException;
-import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.ReplayPlan;
@@ -14,10 +12,8 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
-import io.raceproof.sandbox.testbed.SandboxLog;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -47,20 +43,18 @@ final class Runner {
   }
 
   /**
-   * Performs a run on altered inputs, unless the recording cannot serve it. A perturbed one keeps
-   * the running processes.
+   * Throws {@link StateLeakException} if warm processes take other steps than in {@code original},
+   * an earlier run of {@code schedule}.
    */
-  Optional<Run> executeProbe(Schedule schedule) throws IOException {
-    try {
-      return Optional.of(
-          (schedule.perturbation() != Perturbation.NONE
-                  ? execute(schedule, false)
-                  : execute(schedule))
-              .run());
-    } catch (SandboxException e) {
-      SandboxLog.printLine("host", e);
-      return Optional.empty();
+  void checkRepeatable(Schedule schedule, RunResult original) throws IOException {
+    if (reuse == ProcessReuse.WARM
+        && !listStepKeys(execute(schedule)).equals(listStepKeys(original))) {
+      throw new StateLeakException();
     }
+  }
+
+  private static List<String> listStepKeys(RunResult result) {
+    return result.operations().stream().map(RunStep::stepKey).toList();
   }
 
   /**
@@ -80,7 +74,7 @@ final class Runner {
   RuntimeException explainDivergence(String reason, String remedy) {
     return reuse == ProcessReuse.NONE
         ? new SandboxException(reason, remedy)
-        : new StateLeakException(ProcessReuse.NONE);
+        : new StateLeakException();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -9,7 +10,6 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.RunStep;
-import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.stores.api.StoreDrivers;
@@ -96,6 +96,7 @@ final class StepText {
   }
 
   static void logJudgment(Judgment judgment) {
-    LOGGER.debug("{}", judgment);
+    LOGGER.debug(
+        "{}", judgment instanceof Judgment.Harmful harmful ? harmful.diagnosis() : judgment);
   }
 }

@@ -1,10 +1,9 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
-import io.raceproof.replay.oracle.Judgment;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
@@ -12,22 +11,20 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
 final class SuspectJudge {
   private final RunContext context;
   private final ReplayPlan plan;
-  private final Runner runner;
   private final ReferenceRuns references;
   private final Reproduction reproduction;
   private final Exploration.Options options;
   private final Consumer<Verdict.Inconclusive> doubts;
-  private final Map<Schedule, RunResult> harmlessRuns = new HashMap<>();
-  private boolean screeningFailed;
+  private @Nullable TrialJudge trial;
+  private Verdict.@Nullable Benign benign;
 
   SuspectJudge(
       RunContext context,
@@ -36,7 +33,6 @@ final class SuspectJudge {
       Exploration.Options options,
       Consumer<Verdict.Inconclusive> doubts) {
     this.context = context;
-    this.runner = runner;
     this.references = references;
     this.options = options;
     this.doubts = doubts;
@@ -49,54 +45,49 @@ final class SuspectJudge {
     reproduction.runProductionOrder();
   }
 
-  boolean hasScreeningFailed() {
-    return screeningFailed;
-  }
-
-  Map<Schedule, RunResult> getHarmlessRuns() {
-    return harmlessRuns;
-  }
-
-  Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
-    if (options.reuse() == ProcessReuse.SCREENING) {
-      runner
-          .executeProbe(schedule.withPerturbation(Perturbation.ALL))
-          .ifPresent(run -> references.addRepetition(suspect, run));
-      references.repeatRuns();
-      if (!(references.judgeRun(suspect) instanceof Judgment.Harmless)) {
-        screeningFailed = true;
-      } else {
-        harmlessRuns.put(schedule, suspect);
-      }
-      return Optional.empty();
+  /** A search that found only benign anomalies refutes nothing. */
+  Verdict completeVerdict(Verdict searched) {
+    Verdict verdict = searched instanceof Verdict.Refuted && benign != null ? benign : searched;
+    if (trial != null) {
+      trial.logTrial(
+          verdict instanceof Verdict.Confirmed confirmed
+              ? confirmed.proof().diagnosis().severity()
+                  + " "
+                  + confirmed.proof().diagnosis().harm()
+              : verdict.getClass().getSimpleName());
     }
-    Optional<Judgment.Harmful> harm = findHarm(suspect);
-    if (harm.isEmpty()) {
-      return Optional.empty();
-    }
-    RunResult last = reproduction.reproduceHarm(schedule, suspect, harm.get().diagnosis());
-    return findHarm(last)
-        .map(
-            remaining ->
-                new ProofBuilder(context, references.createExperiment(last), remaining, last)
-                    .build());
+    return verdict;
   }
 
   /** Judges {@code suspect}, and records a doubt if it is undecided. */
-  private Optional<Judgment.Harmful> findHarm(RunResult suspect) throws IOException {
-    Judgment judgment = references.judgeRun(suspect);
+  Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
+    if (trial == null) {
+      trial = new TrialJudge(context, references, options);
+    }
+    TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
+    Judgment judgment = first.judgment();
     if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
       doubts.accept(suspect.doubt());
+    } else if (judgment instanceof Judgment.Benign harmless) {
+      benign = new Verdict.Benign(harmless.reason());
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
-      if (options.recordedBuild()) {
+      if (options.recordedBuild() || runsRecordedBuilds()) {
         doubts.accept(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
       }
     } else if (judgment instanceof Judgment.Harmful harmful
         && !belongsToAnotherSignature(harmful)) {
-      return Optional.of(harmful);
+      TrialJudge.JudgedRun last = reproduction.reproduceHarm(trial, first, harmful.diagnosis());
+      return Optional.of(
+          new ProofBuilder(context, (Judgment.Harmful) last.judgment(), last.result()).build());
     }
     return Optional.empty();
+  }
+
+  /** A rerun on unchanged builds cannot have fixed anything. */
+  private boolean runsRecordedBuilds() {
+    return plan.liveSet().getOrigins().stream()
+        .allMatch(origin -> context.testbed().getBuildDigest(origin).equals(origin.buildDigest()));
   }
 
   /**
@@ -112,7 +103,9 @@ final class SuspectJudge {
     for (RunStep step : suspect.operations()) {
       boolean surplus =
           step.execution() != RunStep.Execution.LIVE
-              && references.listSerialResults().stream()
+              && references.listOrders().stream()
+                  .filter(order -> order.size() == plan.actors().size())
+                  .map(references::getResult)
                   .anyMatch(
                       serial ->
                           serial.operations().stream()

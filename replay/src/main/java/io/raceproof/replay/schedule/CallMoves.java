@@ -8,7 +8,6 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
@@ -65,10 +64,15 @@ final class CallMoves {
             counterpart,
             StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
     boolean repeatsRecording = reply.filter(each -> !each.borrowed()).isPresent();
-    if (schedule.perturbation() != Perturbation.NONE) {
+    if (schedule.alteredInputs()) {
       log.addWaitingCall(call);
       // The perturbation alters generated arguments, but the run must follow its original.
-      reply = reply.or(() -> counterpart.map(recorded -> new StubReplies.Reply(recorded, false)));
+      reply =
+          reply.or(
+              () ->
+                  counterpart
+                      .or(() -> StubReplies.listExamples(plan, call).stream().findFirst())
+                      .map(recorded -> new StubReplies.Reply(recorded, false)));
     } else if (!repeatsRecording
         && !plan.argumentNoise().isMeasured(call)
         && !StubReplies.listExamples(plan, call).isEmpty()) {

@@ -20,6 +20,22 @@ public record RunContext(
     OutsideOrder outsideOrder,
     Counterparts counterparts,
     boolean recordedBuild) {
+  public RunContext withSeed(Seed replacement) {
+    return new RunContext(
+        testbed, stores, plan, replacement, outsideOrder, counterparts, recordedBuild);
+  }
+
+  public RunContext withPlan(ReplayPlan replacement) {
+    return new RunContext(
+        testbed,
+        stores,
+        replacement,
+        seed,
+        new OutsideOrder(replacement),
+        new Counterparts(replacement),
+        recordedBuild);
+  }
+
   /** Starts the plan's stores and processes. */
   public static RunContext start(
       Testbed testbed, StoreSet stores, ReplayPlan plan, boolean recordedBuild) throws IOException {

@@ -1,7 +1,6 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.OutsideOrder;
 import java.util.List;
 
@@ -11,24 +10,21 @@ import java.util.List;
  *
  * @param actorOrder the actors that take part
  * @param perturbation which clock readings and random values are altered
- * @param alteredEntries replace the seed's entries
+ * @param alteredInputs whether an experiment has changed the seed or a request, so that a call gets
+ *     its recorded reply whatever its arguments
  */
 public record Schedule(
     Mode mode,
     List<Segment> segments,
     List<Integer> actorOrder,
     Perturbation perturbation,
-    List<StoreState.Entry> alteredEntries) {
+    boolean alteredInputs) {
   public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
-    this(mode, segments, actorOrder, Perturbation.NONE, List.of());
+    this(mode, segments, actorOrder, Perturbation.NONE, false);
   }
 
   public Schedule withPerturbation(Perturbation replacement) {
-    return new Schedule(mode, segments, actorOrder, replacement, alteredEntries);
-  }
-
-  public Schedule withAlteredEntry(StoreState.Entry entry) {
-    return new Schedule(mode, segments, actorOrder, perturbation, List.of(entry));
+    return new Schedule(mode, segments, actorOrder, replacement, true);
   }
 
   public static Schedule ofReference(List<Integer> actorOrder) {

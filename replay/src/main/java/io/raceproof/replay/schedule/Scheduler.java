@@ -67,9 +67,6 @@ public final class Scheduler {
   private static RunResult executeRun(
       RunContext context, Schedule schedule, boolean captureStates, RunLog log) throws IOException {
     context.seed().resetStores();
-    for (StoreState.Entry entry : schedule.alteredEntries()) {
-      context.stores().replaceEntry(entry);
-    }
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
       MoveFinder finder = new MoveFinder(context, schedule, log);

@@ -5,14 +5,14 @@ import java.util.Set;
 
 /**
  * Diagnostics on standard error. With {@link #VARIABLE} set to {@code jobs} a sandbox prints the
- * cost of each job; with {@code runs} also each run; with any other value also service output and
- * agent messages.
+ * cost of each job; with {@code runs} also each run; with {@code trials} the experiments of each
+ * job; with any other value also service output and agent messages.
  */
 public final class SandboxLog {
   public static final String VARIABLE = "RACEPROOF_SANDBOX_LOG";
 
   private static final String LEVEL = System.getenv().getOrDefault(VARIABLE, "");
-  private static final boolean ENABLED = !Set.of("", "jobs", "runs").contains(LEVEL);
+  private static final boolean ENABLED = !Set.of("", "jobs", "runs", "trials").contains(LEVEL);
 
   private SandboxLog() {}
 
@@ -22,7 +22,8 @@ public final class SandboxLog {
     if (!LEVEL.isEmpty()) {
       System.setProperty(prefix + "host", "debug");
       System.setProperty(prefix + "minimize", "debug");
-      System.setProperty(prefix + "proof", LEVEL.equals("jobs") ? "info" : "debug");
+      System.setProperty(prefix + "proof", ENABLED || LEVEL.equals("runs") ? "debug" : "info");
+      System.setProperty(prefix + "experiment", LEVEL.equals("trials") ? "trace" : "debug");
     }
   }
 

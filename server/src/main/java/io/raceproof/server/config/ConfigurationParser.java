@@ -1,5 +1,6 @@
 package io.raceproof.server.config;
 
+import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
@@ -9,7 +10,6 @@ import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Severity;
-import io.raceproof.replay.oracle.InvariantEvaluator;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -172,7 +172,7 @@ final class ConfigurationParser {
     Invariant invariant =
         new Invariant(fields.requireField("name").asText(), parseKeys(fields), expression.asText());
     try {
-      InvariantEvaluator.validate(invariant);
+      InvariantEvaluator.of(invariant);
     } catch (IllegalArgumentException e) {
       throw expression.createError(String.valueOf(e.getMessage()));
     }

@@ -144,6 +144,8 @@ public final class SampleReports {
             key + " ended at 9 instead of 7",
             List.of(key),
             List.of("cause of " + key)),
+        null,
+        null,
         Evidence.OBSERVED,
         List.of(
             new Actor("A", "checkout", "POST /checkout", 1, null),

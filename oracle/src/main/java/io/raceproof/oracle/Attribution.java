@@ -1,0 +1,283 @@
+package io.raceproof.oracle;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Edge;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.harm.Refusal;
+import io.raceproof.oracle.harm.Violation;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Explanation;
+import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.run.Run;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Proves a violation's cause by a counterfactual run, and places it in the code. */
+record Attribution(Comparison comparison, Violation violation) {
+  Judgment createJudgment() {
+    Optional<Observation> counterfactual =
+        streamCounterfactuals()
+            .distinct()
+            .flatMap(
+                subject ->
+                    comparison
+                        .getContext()
+                        .observer()
+                        .observeMasked(Experiment.of(subject))
+                        .stream())
+            .filter(this::isClean)
+            .findFirst();
+    if (counterfactual.isEmpty()) {
+      return new Judgment.Undecided(
+          violation.summary() + ", but that remains when the requests do not overlap",
+          "run raceproof doctor to find an input that is not recorded");
+    }
+    String consequence = violation.consequence();
+    List<Span> spans = listSpans();
+    return new Judgment.Harmful(
+        new Diagnosis(
+            violation.kind().getHarm(),
+            consequence == null ? Severity.LOW : Severity.HIGH,
+            violation.summary(),
+            listResources(),
+            spans.stream()
+                .flatMap(
+                    span ->
+                        span.streamRootCauses(
+                            comparison.getInputs().inferPattern(span.key().key())))
+                .distinct()
+                .toList()),
+        new Explanation(
+            Objects.requireNonNullElse(
+                consequence,
+                "The stored data stays wrong. No known code decides an effect or an acceptance by it."),
+            spans.stream().flatMap(Span::streamSites).distinct().toList(),
+            violation.kind().getFix() + describeLocks()),
+        new Certificate(
+            comparison.getContext().trial().seed(),
+            comparison.streamSerialRuns().map(Observation::getRun).toList(),
+            isReversal() ? List.of(getEdge().target().getActor(), getEdge().getActor()) : List.of(),
+            comparison.getSuspect().getRun(),
+            markSteps(),
+            listDifferences(),
+            counterfactual.get().getRun()));
+  }
+
+  /** Delays the blamed span or, if the actor has read stale data before it, the whole actor. */
+  private Stream<Subject> streamCounterfactuals() {
+    Subject.Suspect suspect = (Subject.Suspect) comparison.getSuspect().getSubject();
+    int actor = getEdge().getActor();
+    return Stream.of(
+            getEdge().source().index(),
+            comparison.getSuspect().streamAccesses(actor).findFirst().orElseThrow().index())
+        .map(index -> new Subject.Counterfactual(suspect, actor, index));
+  }
+
+  private boolean isClean(Observation counterfactual) {
+    Predicate<Observation> equalCells =
+        run -> violation.cells().stream().allMatch(cell -> run.agreesOn(cell, counterfactual));
+    boolean otherPath =
+        comparison.listActors().stream()
+            .anyMatch(
+                actor ->
+                    counterfactual
+                        .getBehavior(actor)
+                        .omitsActionOf(comparison.getSuspect().getBehavior(actor)));
+    return comparison.listFullRuns().stream().anyMatch(equalCells)
+        && (otherPath || !equalCells.test(comparison.getSuspect()));
+  }
+
+  private List<Span> listSpans() {
+    Run run = comparison.getSuspect().getRun();
+    if (isReversal()) {
+      return Stream.of(getEdge().target(), getEdge().source())
+          .map(access -> Span.of(run, access, access.index()))
+          .toList();
+    }
+    Stream<Span> spans =
+        violation.edges().stream().map(edge -> Span.of(run, edge.source(), edge.endIndex()));
+    // An invalidation that precedes its own write leaves a gap which any reader may fill.
+    Stream<Span> gaps =
+        violation.kind() != Violation.Kind.STALE_FILL
+            ? Stream.empty()
+            : comparison
+                .getSuspect()
+                .streamAccesses(violation.cells().get(0))
+                .filter(
+                    access ->
+                        access.getActor() == getEdge().target().getActor()
+                            && access.getType() != AccessType.READ)
+                .reduce((earlier, later) -> later)
+                .filter(last -> last.index() < getEdge().target().index())
+                .map(last -> Span.of(run, last, getEdge().target().index()))
+                .stream();
+    return Stream.concat(gaps, spans).toList();
+  }
+
+  private Map<Integer, ScheduleStep.Mark> markSteps() {
+    Observation suspect = comparison.getSuspect();
+    Edge edge = getEdge();
+    Map<Integer, ScheduleStep.Mark> marks = new TreeMap<>();
+    boolean replaced =
+        violation.kind() == Violation.Kind.REVERSED_WRITES || !edge.source().getType().isRead();
+    marks.put(
+        edge.source().index(),
+        !replaced
+            ? ScheduleStep.Mark.STALE_READ
+            : edge.source().overlaps(edge.target())
+                    && isReplacement(edge.target())
+                    && edge.source().isWrite()
+                ? ScheduleStep.Mark.LOST_WRITE
+                : ScheduleStep.Mark.NONE);
+    marks.put(
+        edge.target().index(),
+        isReversal() ? ScheduleStep.Mark.OUT_OF_ORDER : ScheduleStep.Mark.NONE);
+    suspect
+        .streamAccesses()
+        .filter(write -> write.index() == edge.endIndex() && write.isWrite() && !isReversal())
+        .forEach(
+            harmful -> {
+              marks.putIfAbsent(harmful.index(), ScheduleStep.Mark.HARMFUL_WRITE);
+              if (violation.kind() == Violation.Kind.OVERWRITTEN_UPDATE && isReplacement(harmful)) {
+                suspect
+                    .streamAccesses()
+                    .filter(
+                        write ->
+                            write.isWrite()
+                                && write.getActor() != harmful.getActor()
+                                && write.index() > edge.source().index()
+                                && write.index() < harmful.index()
+                                && write.overlaps(harmful))
+                    .filter(
+                        write ->
+                            suspect
+                                .streamAccesses(harmful.getActor())
+                                .noneMatch(
+                                    read ->
+                                        read.getType().isRead()
+                                            && read.index() > write.index()
+                                            && read.index() < harmful.index()
+                                            && read.overlaps(write)))
+                    .forEach(lost -> marks.put(lost.index(), ScheduleStep.Mark.LOST_WRITE));
+              }
+            });
+    OutsideCall.selectAccepted(suspect.getCalls()).stream()
+        .filter(call -> violation.cells().contains(suspect.getCell(call)))
+        .forEach(
+            call ->
+                marks.put(
+                    call.index(),
+                    call.getActor() != edge.getActor()
+                        ? ScheduleStep.Mark.NONE
+                        : violation.kind() == Violation.Kind.REPEATED_EFFECT
+                            ? ScheduleStep.Mark.DUPLICATE_EFFECT
+                            : ScheduleStep.Mark.HARMFUL_WRITE));
+    violation
+        .edges()
+        .forEach(
+            each ->
+                Stream.of(each.source().index(), each.target().index())
+                    .forEach(index -> marks.putIfAbsent(index, ScheduleStep.Mark.NONE)));
+    return marks;
+  }
+
+  private List<String> listResources() {
+    List<String> harmed =
+        violation.cells().stream()
+            .filter(Cell::isState)
+            .map(cell -> comparison.findConcreteKey(cell).key())
+            .toList();
+    List<String> blamed =
+        violation.edges().stream().map(edge -> edge.source().getKey().key()).toList();
+    boolean overwritten =
+        violation.kind() == Violation.Kind.STALE_FILL
+            || (violation.kind() == Violation.Kind.OVERWRITTEN_UPDATE
+                && !harmed.contains(blamed.get(0)));
+    return (overwritten ? Stream.of(harmed, blamed) : Stream.of(blamed, harmed))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private List<Certificate.Difference> listDifferences() {
+    Set<Certificate.Difference> differences = new LinkedHashSet<>();
+    for (Cell cell : violation.cells()) {
+      comparison
+          .streamEntries(cell)
+          .forEach(
+              entry ->
+                  differences.add(
+                      new Certificate.Difference(
+                          Certificate.Difference.Kind.KEY, entry.key().key())));
+      Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())
+          .forEach(
+              run ->
+                  OutsideCall.selectAccepted(run.getCalls()).stream()
+                      .filter(call -> run.getCell(call).equals(cell))
+                      .forEach(
+                          call ->
+                              differences.add(
+                                  new Certificate.Difference(
+                                      Certificate.Difference.Kind.EFFECT, call.getAddress()))));
+    }
+    if (!Refusal.listEscaped(comparison).isEmpty()) {
+      comparison
+          .listActors()
+          .forEach(
+              actor ->
+                  differences.add(
+                      new Certificate.Difference(
+                          Certificate.Difference.Kind.RESPONSE, actor.toString())));
+    }
+    return List.copyOf(differences);
+  }
+
+  private String describeLocks() {
+    Event read = getEdge().source().step().event();
+    Event end = comparison.getSuspect().getRun().steps().get(getEdge().endIndex()).event();
+    Event other = getEdge().target().step().event();
+    if (isReversal()) {
+      return "";
+    }
+    if (end.task().lockDigest() != 0) {
+      return read.task().lockDigest() == 0
+          ? " The request takes its lock only after the read."
+          : end.task().lockDigest() == other.task().lockDigest()
+              ? " Both requests took a lock, but it expired while in use or has another name for each. A lock that can expire needs a fencing token."
+              : " The two requests do not hold the same lock.";
+    }
+    return read.origin().service().equals(other.origin().service())
+            && !read.origin().equals(other.origin())
+        ? " The requests ran in two instances, so synchronized or any other lock inside a process does not help."
+        : "";
+  }
+
+  private static boolean isReplacement(StepAccess write) {
+    return write.isWrite() && !write.isAddition();
+  }
+
+  private boolean isReversal() {
+    return violation.kind().getHarm() == Harm.ORDER_VIOLATION;
+  }
+
+  private Edge getEdge() {
+    return violation.edges().get(0);
+  }
+}

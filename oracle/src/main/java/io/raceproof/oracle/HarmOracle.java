@@ -1,0 +1,363 @@
+package io.raceproof.oracle;
+
+import io.raceproof.oracle.anomaly.Acceptance;
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Context;
+import io.raceproof.oracle.anomaly.DependencyGraph;
+import io.raceproof.oracle.anomaly.Edge;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Decisions;
+import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.experiment.Laboratory;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.oracle.harm.Compensations;
+import io.raceproof.oracle.harm.DerivedWrites;
+import io.raceproof.oracle.harm.DoubleWins;
+import io.raceproof.oracle.harm.Effects;
+import io.raceproof.oracle.harm.InvariantEvaluator;
+import io.raceproof.oracle.harm.Invariants;
+import io.raceproof.oracle.harm.LostWrites;
+import io.raceproof.oracle.harm.Refusal;
+import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.harm.Reversals;
+import io.raceproof.oracle.harm.Violation;
+import io.raceproof.oracle.harm.WorkCounts;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Judges the suspect runs of one trial, by experiments and declarations only. docs/harms.md states
+ * the order of the evidence. Not thread-safe.
+ */
+public final class HarmOracle {
+  private static final int MAX_REPAIRED_KEY_COUNT = 3;
+
+  private final Context context;
+  private final List<InvariantEvaluator> invariants;
+
+  /** Many schedules end alike, and their experiments need not be repeated. */
+  private final Map<List<?>, Judgment> judgmentsByOutcome = new HashMap<>();
+
+  public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
+    context =
+        new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
+    invariants = declarations.invariants().stream().map(InvariantEvaluator::of).toList();
+  }
+
+  public Judgment judgeRun(Subject.Suspect suspect) {
+    if (context.trial().listFullOrders().isEmpty()) {
+      return new Judgment.Undecided(
+          "The requests cannot run one after the other, so there is no reference outcome", "");
+    }
+    if (isSerial(compareRun(suspect, context.observer()::observeRaw))) {
+      return new Judgment.Harmless();
+    }
+    Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
+    List<?> key = summarizeOutcome(comparison.getSuspect());
+    Judgment known = judgmentsByOutcome.get(key);
+    Judgment judgment =
+        known == null || known instanceof Judgment.Harmful ? judgeComparison(comparison) : known;
+    judgmentsByOutcome.put(key, judgment);
+    return judgment;
+  }
+
+  /** Whether two runs take the same steps and end alike, apart from noise. */
+  public boolean haveSameOutcome(Subject first, Subject second) {
+    return Stream.<Function<Subject, Observation>>of(
+            context.observer()::observeRaw, context.observer()::observeMasked)
+        .anyMatch(
+            observation ->
+                summarizeOutcome(observation.apply(first))
+                    .equals(summarizeOutcome(observation.apply(second))));
+  }
+
+  private List<?> summarizeOutcome(Observation outcome) {
+    return List.of(
+        outcome
+            .streamCells()
+            .collect(
+                Collectors.toMap(cell -> cell, cell -> Objects.toString(outcome.getValue(cell)))),
+        context.trial().listActors().stream()
+            .map(outcome::getBehavior)
+            .map(behavior -> List.of(behavior.answer(), behavior.listOperationKeys()))
+            .toList());
+  }
+
+  private Comparison compareRun(Subject subject, Function<Subject, Observation> observation) {
+    Comparison comparison = new Comparison(context, subject, observation);
+    comparison.addReferences(Set.of(Acceptance.REFUSED));
+    return comparison;
+  }
+
+  /** The common case, which needs no experiment. */
+  private boolean isSerial(Comparison comparison) {
+    return comparison.matchesReference()
+        && findBrokenInvariant(comparison).isEmpty()
+        && Refusal.listEscaped(comparison).isEmpty()
+        && compareWithIssueOrder(
+                comparison.getSuspect().getSubject(), context.observer()::observeRaw)
+            .stream()
+            .allMatch(Comparison::matchesReference);
+  }
+
+  private Optional<Comparison> compareWithIssueOrder(
+      Subject subject, Function<Subject, Observation> observation) {
+    List<Integer> order = context.trial().issueOrder();
+    if (!context.trial().serialOrders().contains(order)) {
+      return Optional.empty();
+    }
+    Comparison comparison = new Comparison(context, subject, observation);
+    comparison.addReference(order);
+    return Optional.of(comparison);
+  }
+
+  private Judgment judgeComparison(Comparison comparison) {
+    List<String> healings = new ArrayList<>();
+    Optional<Judgment> harm =
+        findViolation(comparison, healings).map(violation -> judgeViolation(comparison, violation));
+    if (harm.filter(Judgment.Harmful.class::isInstance).isPresent()) {
+      return harm.orElseThrow();
+    }
+    return compareWithIssueOrder(
+            comparison.getSuspect().getSubject(), context.observer()::observeMasked)
+        .flatMap(
+            ordered ->
+                findReversal(ordered, healings)
+                    .map(violation -> judgeViolation(ordered, violation)))
+        .or(() -> harm)
+        .orElseGet(() -> judgeRemainder(comparison, healings));
+  }
+
+  private Optional<Violation> findViolation(Comparison comparison, List<String> healings) {
+    Optional<Violation> declared =
+        new Effects(comparison).findViolation().or(() -> findBrokenInvariant(comparison));
+    if (declared.isPresent()) {
+      return declared;
+    }
+    removeHarmlessDifferences(comparison, healings);
+    return new DoubleWins(comparison, Refusal.listEscaped(comparison))
+        .findViolation()
+        .or(new DerivedWrites(comparison)::findDuplicateAllocation)
+        .or(
+            () ->
+                findLasting(
+                    comparison,
+                    () ->
+                        new LostWrites(comparison)
+                            .findViolation()
+                            .or(new DerivedWrites(comparison)::findViolation),
+                    healings))
+        .or(() -> findDecisiveDifference(comparison));
+  }
+
+  private Optional<Violation> findReversal(Comparison ordered, List<String> healings) {
+    List<Integer> order = context.trial().issueOrder();
+    Reversals reversals = new Reversals(ordered, order.get(0), order.get(1));
+    if (reversals.findViolation().isEmpty()) {
+      return Optional.empty();
+    }
+    removeHarmlessDifferences(ordered, healings);
+    return findLasting(ordered, reversals::findViolation, healings);
+  }
+
+  private Optional<Violation> findBrokenInvariant(Comparison comparison) {
+    return invariants.stream()
+        .flatMap(evaluator -> new Invariants(comparison, evaluator).findViolation().stream())
+        .findFirst();
+  }
+
+  private void removeHarmlessDifferences(Comparison comparison, List<String> healings) {
+    Healing healing = new Healing(comparison);
+    Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
+    conditions.put(
+        "%s is declared as bookkeeping",
+        cell -> context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING));
+    conditions.put(
+        "%s expires within max_staleness",
+        cell -> !isBusiness(cell) && healing.expiresInTime(cell));
+    conditions.put(
+        "The consumers of %s tolerate its different messages",
+        cell -> !isBusiness(cell) && healing.isHandledMessage(cell));
+    conditions.forEach(
+        (reason, condition) -> {
+          comparison.listDifferences(comparison.findNearestReference()).stream()
+              .filter(condition)
+              .findFirst()
+              .ifPresent(cell -> healings.add(reason.formatted(cell.getKey().key())));
+          comparison.removeDifferences(condition);
+        });
+  }
+
+  /** Repeats {@code search} until it finds a violation that nothing repairs. */
+  private Optional<Violation> findLasting(
+      Comparison comparison, Supplier<Optional<Violation>> search, List<String> healings) {
+    Optional<Violation> violation = search.get();
+    while (violation.isPresent()
+        && violation.get().consequence() == null
+        && removeRepairedKey(comparison, violation.get().cells(), healings)) {
+      comparison.removeDifferences(violation.get().cells()::contains);
+      violation = search.get();
+    }
+    return violation;
+  }
+
+  private boolean removeRepairedKey(
+      Comparison comparison, List<Cell> cells, List<String> healings) {
+    Set<Resource> keys = new HashSet<>();
+    for (Cell cell : cells.stream().noneMatch(this::isBusiness) ? cells : List.<Cell>of()) {
+      Optional<String> repair =
+          cell.isState() && keys.size() < MAX_REPAIRED_KEY_COUNT && keys.add(cell.getKey())
+              ? new Healing(comparison).findRepair(cell)
+              : Optional.empty();
+      if (repair.isPresent()) {
+        healings.add(repair.get());
+        return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
+      }
+    }
+    return false;
+  }
+
+  /** Any difference is a harm if it is declared to matter, or changes what a probe decides. */
+  private Optional<Violation> findDecisiveDifference(Comparison comparison) {
+    if (comparison.matchesReference()
+        || new DoubleWins(comparison, Refusal.listEscaped(comparison)).isLimitedInTime()) {
+      return Optional.empty();
+    }
+    List<Cell> business = comparison.findEvidence(this::isBusiness);
+    List<Cell> cells = business.isEmpty() ? comparison.findEvidence(Cell::isState) : business;
+    DependencyGraph graph = new DependencyGraph(comparison);
+    List<Edge> reads = graph.findAntiDependencies(cells);
+    boolean clear =
+        comparison.listActors().stream()
+            .allMatch(actor -> comparison.getAcceptance(actor) == Acceptance.ACCEPTED);
+    if (business.isEmpty()
+        && (cells.isEmpty()
+            || !clear
+            || comparison.listActors().stream().noneMatch(graph::hasStaleRead))) {
+      return Optional.empty();
+    }
+    Violation violation =
+        new Violation(
+            reads.isEmpty() ? Violation.Kind.DUAL_WRITE : Violation.Kind.STALE_INPUT,
+            cells,
+            reads.isEmpty() ? graph.findWriteDependencies(cells) : reads,
+            Phrases.describeStaleRead(reads) + ", so " + Phrases.describeEnding(comparison, cells));
+    return business.isEmpty()
+        ? new Decisions(comparison).findChangedDecision(cells).map(violation::withConsequence)
+        : Optional.of(violation);
+  }
+
+  private Judgment judgeViolation(Comparison comparison, Violation found) {
+    if (found.doubt() == null && found.edges().isEmpty()) {
+      return new Judgment.Undecided(
+          found.summary() + ", but no conflict between the requests explains that",
+          Remedies.declareInvariant(comparison));
+    }
+    boolean business =
+        found.cells().stream().anyMatch(this::isBusiness)
+            && found.cells().stream().allMatch(Cell::isState)
+            && !found.edges().isEmpty();
+    Judgment.Undecided doubt =
+        business
+            ? null
+            : found.doubt() != null || found.kind() == Violation.Kind.BROKEN_INVARIANT
+                ? found.doubt()
+                : new Compensations(comparison).addDoubt(found).doubt();
+    if (doubt != null) {
+      return doubt;
+    }
+    Optional<String> consequence =
+        Optional.ofNullable(found.consequence())
+            .or(
+                () ->
+                    business
+                        ? Optional.of("The key is declared as business data.")
+                        : new Decisions(comparison).findDependentDecision(found.cells()));
+    Optional<Site> job =
+        consequence.isPresent()
+            ? Optional.empty()
+            : found.cells().stream()
+                .filter(Cell::isState)
+                .limit(MAX_REPAIRED_KEY_COUNT)
+                .flatMap(cell -> new Healing(comparison).findUntestedJob(cell).stream())
+                .findFirst();
+    if (job.isPresent()) {
+      return new Judgment.Undecided(
+          found.summary()
+              + ", but "
+              + Phrases.describeSite(job.get())
+              + " may repair that and did not reach the key in the sandbox",
+          Remedies.declareCell(comparison, found.cells().get(0)));
+    }
+    return new Attribution(comparison, consequence.map(found::withConsequence).orElse(found))
+        .createJudgment();
+  }
+
+  /** Judges a run in which no evidence confirms a harm. */
+  private Judgment judgeRemainder(Comparison comparison, List<String> healings) {
+    DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
+    if (wins.isLimitedInTime() && wins.isAnswered()) {
+      return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
+    }
+    Observation nearest = comparison.findNearestReference();
+    List<Cell> cells = comparison.listDifferences(nearest);
+    List<Cell> open =
+        cells.stream().filter(cell -> !new WorkCounts(comparison).countsWork(cell)).toList();
+    if (!open.isEmpty() && removeRepairedKey(comparison, open, healings)) {
+      return judgeRemainder(comparison, healings);
+    }
+    if (!open.isEmpty()) {
+      Cell cell =
+          Collections.min(
+              open,
+              Comparator.comparing(Cell::isState)
+                  .thenComparing(each -> !comparison.getInputs().belongsToEntity(each)));
+      return new Judgment.Undecided(
+          Phrases.describeEnding(comparison, List.of(cell))
+              + ", and no experiment shows whether that matters",
+          Remedies.declareCell(comparison, cell));
+    }
+    if (healings.isEmpty()
+        && wins.isAnswered()
+        && wins.areCompeting()
+        && wins.refusals().size() == comparison.listFullRuns().size()) {
+      return new Judgment.Undecided(
+          "Two different requests both pass a check that refuses one of them in any serial order, and the stores do not show it",
+          Remedies.declareInvariant(comparison));
+    }
+    cells.stream()
+        .findFirst()
+        .ifPresent(
+            cell ->
+                healings.add(
+                    Phrases.describeCell(cell)
+                        + " only records work that really ran, and decides nothing"));
+    return healings.isEmpty() ? new Judgment.Harmless() : new Judgment.Benign(healings.get(0));
+  }
+
+  private boolean isBusiness(Cell cell) {
+    return context.isDeclared(cell, ResourceDeclaration.Kind.BUSINESS);
+  }
+}

@@ -1,0 +1,84 @@
+package io.raceproof.oracle;
+
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Two steps of one actor, as the innermost service and method that covers both sees them. */
+record Span(Resource key, Site start, Site end) {
+  static Span of(Run run, StepAccess first, int endIndex) {
+    List<Event> startChain = listCallChain(run, first.step().event());
+    List<Event> endChain = listCallChain(run, run.steps().get(endIndex).event());
+    int depth = 0;
+    while (depth < Math.min(startChain.size(), endChain.size()) - 1
+        && startChain.get(depth).equals(endChain.get(depth))) {
+      depth++;
+    }
+    Site start = startChain.get(depth).site();
+    Site end = endChain.get(depth).site();
+    int callerCount = 0;
+    while (!start.frames().equals(end.frames())
+        && callerCount < Math.min(start.frames().size(), end.frames().size()) - 1
+        && getOuterFrame(start, callerCount).equals(getOuterFrame(end, callerCount))) {
+      callerCount++;
+    }
+    return new Span(
+        first.getKey(), removeCallers(start, callerCount), removeCallers(end, callerCount));
+  }
+
+  Stream<Site> streamSites() {
+    return Stream.of(start, end);
+  }
+
+  /** Names both ends without line numbers, so that a root cause survives a rebuild. */
+  Stream<String> streamRootCauses(String keyPattern) {
+    return streamSites()
+        .map(
+            site ->
+                site.service()
+                    + " "
+                    + keyPattern
+                    + " "
+                    + (site.frames().isEmpty()
+                        ? site.endpoint()
+                        : site.frames().stream()
+                            .map(frame -> frame.className() + "." + frame.methodName())
+                            .collect(Collectors.joining("<"))));
+  }
+
+  /** Lists the calls that lead to {@code event}, outermost first, and then the event. */
+  private static List<Event> listCallChain(Run run, Event event) {
+    return Stream.concat(
+            run.steps().stream()
+                .map(RunStep::event)
+                .filter(
+                    call ->
+                        call.kind() == EventKind.CALL
+                            && call.position().traceId() == event.position().traceId()
+                            && !call.equals(event)
+                            && event.getPath().isInside(call.getPath()))
+                .sorted(Comparator.comparingInt(call -> call.getPath().depth())),
+            Stream.of(event))
+        .toList();
+  }
+
+  private static CodeFrame getOuterFrame(Site site, int index) {
+    return site.frames().get(site.frames().size() - 1 - index);
+  }
+
+  private static Site removeCallers(Site site, int callerCount) {
+    return Site.of(
+        site.service(),
+        site.endpoint(),
+        site.frames().subList(0, site.frames().size() - callerCount));
+  }
+}

@@ -1,0 +1,223 @@
+package io.raceproof.oracle.anomaly;
+
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A suspect run, and the cells in which it differs from each reference. Differences that turn out
+ * harmless are removed. Not thread-safe.
+ */
+public final class Comparison {
+  private final Context context;
+  private final Observation seed;
+  private final Observation suspect;
+  private final Map<List<Integer>, Observation> serialRuns = new LinkedHashMap<>();
+  private final Map<Observation, List<Cell>> differences = new LinkedHashMap<>();
+  private final Map<Integer, Acceptance> acceptances = new HashMap<>();
+  private @Nullable Inputs inputs;
+
+  /** Creates a comparison with no reference yet. */
+  public Comparison(Context context, Subject subject, Function<Subject, Observation> observation) {
+    this.context = context;
+    seed = context.observer().observeSeed();
+    suspect = observation.apply(subject);
+    context
+        .trial()
+        .serialOrders()
+        .forEach(order -> serialRuns.put(order, observation.apply(new Subject.Serial(order))));
+  }
+
+  /**
+   * Adds the order as a reference. If it omits an actor, what that actor adds or writes for itself
+   * is no difference.
+   */
+  public void addReference(List<Integer> order) {
+    Observation reference = getSerialRun(order);
+    List<Cell> cells = new ArrayList<>(suspect.listDifferences(reference));
+    cells.removeIf(
+        cell -> {
+          List<StepAccess> writes =
+              suspect
+                  .streamWrites(cell)
+                  .filter(write -> write.getActor() >= 0 && !order.contains(write.getActor()))
+                  .toList();
+          return !writes.isEmpty()
+              && (reference.streamWrites(cell).findAny().isEmpty()
+                  || (cell.element() != null
+                      && reference
+                              .findNumber(cell)
+                              .orElseThrow()
+                              .compareTo(suspect.findNumber(cell).orElseThrow())
+                          < 0)
+                  || listFullRuns().stream().anyMatch(full -> full.agreesOn(cell, suspect)));
+        });
+    differences.put(reference, cells);
+  }
+
+  /** Adds every order that omits only actors whose acceptance is one of {@code omitted}. */
+  public void addReferences(Set<Acceptance> omitted) {
+    Predicate<List<Integer>> allowed =
+        order ->
+            listActors().stream()
+                .allMatch(actor -> order.contains(actor) || omitted.contains(getAcceptance(actor)));
+    Stream.concat(serialRuns.keySet().stream(), Stream.of(List.<Integer>of()))
+        .filter(allowed)
+        .filter(order -> !differences.containsKey(getSerialRun(order)))
+        .sorted(Comparator.comparingInt(order -> -order.size()))
+        .toList()
+        .forEach(this::addReference);
+  }
+
+  public Context getContext() {
+    return context;
+  }
+
+  public Observation getSeed() {
+    return seed;
+  }
+
+  public Observation getSuspect() {
+    return suspect;
+  }
+
+  public Inputs getInputs() {
+    if (inputs == null) {
+      inputs = new Inputs(context, seed, suspect);
+    }
+    return inputs;
+  }
+
+  public List<Integer> listActors() {
+    return context.trial().listActors();
+  }
+
+  public Observation getSerialRun(List<Integer> order) {
+    return order.isEmpty() ? seed : Objects.requireNonNull(serialRuns.get(order));
+  }
+
+  public Observation getSoloRun(int actor) {
+    return getSerialRun(List.of(actor));
+  }
+
+  public Behavior getSoloBehavior(int actor) {
+    return getSoloRun(actor).getBehavior(actor);
+  }
+
+  /** Streams every serial run, whether or not it is a reference. */
+  public Stream<Observation> streamSerialRuns() {
+    return serialRuns.values().stream();
+  }
+
+  public List<Observation> listFullRuns() {
+    return context.trial().listFullOrders().stream().map(this::getSerialRun).toList();
+  }
+
+  public List<Observation> listReferences() {
+    return List.copyOf(differences.keySet());
+  }
+
+  public Acceptance getAcceptance(int actor) {
+    return actor < 0
+        ? Acceptance.ACCEPTED
+        : acceptances.computeIfAbsent(
+            actor,
+            unused ->
+                Acceptance.classifyBehavior(suspect.getBehavior(actor), getSoloBehavior(actor)));
+  }
+
+  /**
+   * Whether no serial run has {@code step}, so that the code reacts to the contention, as a retry
+   * does.
+   */
+  public boolean isContentionStep(RunStep step) {
+    return Behavior.isOperation(step)
+        && streamSerialRuns()
+            .flatMap(run -> run.getRun().steps().stream())
+            .noneMatch(
+                other ->
+                    other.stepKey().equals(step.stepKey())
+                        && other.event().site().frames().equals(step.event().site().frames()));
+  }
+
+  public boolean reactsToContention(int actor) {
+    return suspect.getBehavior(actor).steps().stream().anyMatch(this::isContentionStep);
+  }
+
+  public List<Cell> listDifferences(Observation reference) {
+    return List.copyOf(differences.getOrDefault(reference, List.of()));
+  }
+
+  /** Lists the differences from any reference, those in keys like the contested one first. */
+  public List<Cell> listDifferences() {
+    return differences.values().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .sorted(
+            Comparator.comparing(
+                cell ->
+                    !cell.isState()
+                        || !context.haveSamePattern(
+                            findConcreteKey(cell), context.trial().contested())))
+        .toList();
+  }
+
+  public Observation findNearestReference() {
+    return Collections.min(
+        differences.keySet(),
+        Comparator.comparingInt(reference -> listDifferences(reference).size()));
+  }
+
+  public boolean matchesReference() {
+    return differences.values().stream().anyMatch(List::isEmpty);
+  }
+
+  /** Returns whether there was such a difference. */
+  public boolean removeDifferences(Predicate<Cell> harmless) {
+    boolean removed = false;
+    for (List<Cell> cells : differences.values()) {
+      removed |= cells.removeIf(harmless);
+    }
+    return removed;
+  }
+
+  /**
+   * Returns the {@code selected} differences if they set the suspect run apart from every
+   * reference, or else none.
+   */
+  public List<Cell> findEvidence(Predicate<Cell> selected) {
+    List<Cell> cells = listDifferences().stream().filter(selected).toList();
+    return differences.values().stream().anyMatch(each -> Collections.disjoint(each, cells))
+        ? List.of()
+        : cells;
+  }
+
+  /** Returns a key of some run for which the masked key of {@code cell} stands. */
+  public Resource findConcreteKey(Cell cell) {
+    return streamEntries(cell).map(StoreState.Entry::key).findFirst().orElse(cell.getKey());
+  }
+
+  /** Streams the final entries of {@code cell} in the suspect run, and then in the serial runs. */
+  public Stream<StoreState.Entry> streamEntries(Cell cell) {
+    return Stream.concat(Stream.of(suspect), streamSerialRuns())
+        .flatMap(run -> run.streamEntries(cell));
+  }
+}

@@ -1,0 +1,190 @@
+package io.raceproof.oracle.anomaly;
+
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.run.RunStep;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The values that came into a run, which tell an entity's keys from those that all requests share.
+ * Immutable.
+ */
+public final class Inputs {
+  private static final int MIN_DIGEST_LENGTH = 8;
+  private static final Pattern DIGIT = Pattern.compile("[0-9]");
+
+  private final Observation suspect;
+  private final Set<String> pathParameters;
+  private final Set<String> argumentWords;
+  private final Set<String> ids = new HashSet<>();
+
+  Inputs(Context context, Observation seed, Observation suspect) {
+    this.suspect = suspect;
+    pathParameters = Tokens.collectWords(context.laboratory().findPathParameters().stream());
+    List<Event> roots =
+        suspect.getRun().steps().stream()
+            .map(RunStep::event)
+            .filter(event -> event.kind() == EventKind.ENTRY && event.getPath().depth() == 1)
+            .toList();
+    argumentWords =
+        roots.stream()
+            .flatMap(root -> streamArgumentWords(root, pathParameters))
+            .collect(Collectors.toSet());
+    ids.addAll(argumentWords);
+    ids.addAll(collectVariableWords(context.trial().contested().key()));
+    Set<String> headerWords =
+        Tokens.collectWords(roots.stream().flatMap(Inputs::streamHeaderValues));
+    suspect
+        .streamAccesses()
+        .map(StepAccess::getKey)
+        .distinct()
+        .forEach(
+            key -> {
+              Set<String> storedWords =
+                  seed.streamCells()
+                      .filter(cell -> !cell.getKey().equals(key))
+                      .flatMap(cell -> seed.collectWords(cell).stream())
+                      .collect(Collectors.toSet());
+              collectVariableWords(key.key()).stream()
+                  .filter(
+                      word ->
+                          headerWords.contains(word)
+                              || storedWords.contains(word)
+                              || isDigest(word))
+                  .forEach(ids::add);
+            });
+  }
+
+  /** Returns the words of a key or path that its pattern generalizes. */
+  public static Set<String> collectVariableWords(String key) {
+    Set<String> words = Tokens.collectWords(key);
+    words.removeAll(Tokens.collectWords(KeyPattern.inferPattern(key)));
+    return words;
+  }
+
+  /** Lists the path segments and arguments of a request that may be ids. */
+  public static List<String> listIds(Event root) {
+    return Stream.concat(
+            Arrays.stream(Messages.getPath(root).split("/", -1)),
+            Messages.listArguments(root).stream().map(Leaf::value))
+        .filter(value -> !collectVariableWords(value).isEmpty())
+        .toList();
+  }
+
+  /** Returns another id of the same format, for {@code offset} from 1 to 9. */
+  public static String alterId(String id, int offset) {
+    return DIGIT
+        .matcher(id)
+        .replaceFirst(
+            digit -> Integer.toString((Integer.parseInt(digit.group()) + offset + 8) % 9 + 1));
+  }
+
+  /** Returns the ids that select {@code key}. */
+  public Set<String> collectIds(Resource key) {
+    return Tokens.streamWords(key.key() + " " + key.field())
+        .filter(ids::contains)
+        .collect(Collectors.toSet());
+  }
+
+  public boolean isId(String word) {
+    return ids.contains(word);
+  }
+
+  /**
+   * Whether the cell's name or, for an element, its content names something that the actors work
+   * on.
+   */
+  public boolean belongsToEntity(Cell cell) {
+    return cell.isState()
+        && (!collectIds(cell.resource()).isEmpty()
+            || Tokens.streamWords(cell.path() + " " + Objects.toString(cell.element(), ""))
+                .anyMatch(ids::contains));
+  }
+
+  /** Returns the words in the request of {@code actor} that no other actor's request has. */
+  public Set<String> collectOwnWords(int actor) {
+    Set<String> words = collectRequestWords(actor);
+    suspect.getRun().actorOrder().stream()
+        .filter(other -> other != actor)
+        .forEach(other -> words.removeAll(collectRequestWords(other)));
+    return words;
+  }
+
+  /** Returns the names under which the requests carry {@code word}. */
+  public Set<String> collectArgumentNames(String word) {
+    return suspect.getRun().actorOrder().stream()
+        .limit(1)
+        .flatMap(actor -> suspect.getBehavior(actor).findRoot().stream())
+        .flatMap(root -> Messages.listArguments(root).stream())
+        .filter(leaf -> leaf.value().equals(word))
+        .map(Leaf::getName)
+        .collect(Collectors.toSet());
+  }
+
+  /** Replaces the ids in {@code key} with placeholders, including those that are words. */
+  public String inferPattern(String key) {
+    return KeyPattern.inferPattern(
+        Tokens.replaceWords(
+            key.replace(Tokens.NOISE, "0"),
+            argumentWords.stream().collect(Collectors.toMap(word -> word, word -> "0"))));
+  }
+
+  private Set<String> collectRequestWords(int actor) {
+    return suspect.getBehavior(actor).findRoot().stream()
+        .flatMap(
+            root ->
+                Stream.concat(
+                    streamArgumentWords(root, pathParameters),
+                    streamHeaderValues(root).flatMap(Tokens::streamWords)))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private static Stream<String> streamArgumentWords(Event root, Set<String> pathParameters) {
+    String path = Messages.getPath(root);
+    Set<String> variableWords = collectVariableWords(path);
+    return Stream.concat(
+        Tokens.streamWords(path)
+            .filter(word -> variableWords.contains(word) || pathParameters.contains(word)),
+        Messages.listArguments(root).stream()
+            .flatMap(
+                leaf ->
+                    Tokens.streamWords(
+                        leaf.element() ? leaf.value().replaceAll("[\\w.]+=", " ") : leaf.value())));
+  }
+
+  /** Tracing headers identify a transmission, and say nothing about what is requested. */
+  private static Stream<String> streamHeaderValues(Event root) {
+    return Messages.decodeRequest(root).stream()
+        .flatMap(request -> request.headers().stream())
+        .filter(
+            header ->
+                !header
+                    .name()
+                    .matches(
+                        "host|content-length|date|.*(trace|span|request-id|correlation|raceproof).*"))
+        .map(HttpHeader::value);
+  }
+
+  private static boolean isDigest(String word) {
+    return word.length() >= MIN_DIGEST_LENGTH
+        && word.matches("\\p{XDigit}+")
+        && !word.matches("\\d+");
+  }
+}

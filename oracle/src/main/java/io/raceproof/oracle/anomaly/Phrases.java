@@ -1,0 +1,98 @@
+package io.raceproof.oracle.anomaly;
+
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.protocol.event.Site;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Fragments of summaries and reasons. */
+public final class Phrases {
+  private static final int MAX_VALUE_LENGTH = 80;
+
+  private Phrases() {}
+
+  public static String describeSite(Site site) {
+    return site.service() + " (" + site.endpoint() + ")";
+  }
+
+  /**
+   * Describes how the most telling of {@code cells} ends in the suspect run, against the
+   * references.
+   */
+  public static String describeEnding(Comparison comparison, List<Cell> cells) {
+    Observation suspect = comparison.getSuspect();
+    Cell cell =
+        Collections.min(
+            cells,
+            Comparator.comparingLong(
+                each ->
+                    comparison.listReferences().stream()
+                        .filter(reference -> reference.agreesOn(each, suspect))
+                        .count()));
+    String expected =
+        comparison.listReferences().stream()
+            .filter(reference -> !reference.agreesOn(cell, suspect))
+            .map(reference -> describeValue(cell, reference))
+            .distinct()
+            .collect(Collectors.joining(" or "));
+    return describeCell(cell)
+        + (cell.element() == null ? " ends as " : cell.isState() ? " occurs " : " is accepted ")
+        + describeValue(cell, suspect)
+        + (expected.isEmpty() ? "" : " instead of " + expected);
+  }
+
+  /** Describes the first of {@code edges}, which is the blamed one. */
+  public static String describeStaleRead(List<Edge> edges) {
+    return edges.stream()
+        .findFirst()
+        .map(
+            edge -> {
+              Site reader = edge.source().step().event().site();
+              Site writer = edge.target().step().event().site();
+              return describeSite(reader)
+                  + " reads "
+                  + edge.source().getKey().key()
+                  + " before a write by "
+                  + (describeSite(reader).equals(describeSite(writer))
+                      ? "another such request"
+                      : describeSite(writer));
+            })
+        .orElse("The requests overlap");
+  }
+
+  public static String describeCell(Cell cell) {
+    return Stream.of(
+            cell.resource().key(),
+            cell.resource().field(),
+            cell.path(),
+            abbreviateText(Objects.toString(cell.element(), "")))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining(" "));
+  }
+
+  public static String describeCount(long count) {
+    return count == 1 ? "once" : count == 2 ? "twice" : count + " times";
+  }
+
+  private static String describeValue(Cell cell, Observation run) {
+    String value = run.getValue(cell);
+    if (cell.element() != null) {
+      return describeCount(run.findNumber(cell).orElseThrow().longValue());
+    }
+    return value == null ? "absent" : value.isEmpty() ? "present" : abbreviateText(value);
+  }
+
+  private static String abbreviateText(String value) {
+    String text = value.replaceAll("\\p{Cntrl}", "?");
+    return text.length() <= MAX_VALUE_LENGTH
+        ? text
+        : text.substring(0, MAX_VALUE_LENGTH / 2)
+            + "..."
+            + text.substring(text.length() - MAX_VALUE_LENGTH / 2);
+  }
+}

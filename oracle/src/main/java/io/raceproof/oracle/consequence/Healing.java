@@ -1,0 +1,245 @@
+package io.raceproof.oracle.consequence;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.RunStep;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a difference disappears within the declared maximum staleness, or never reaches a
+ * reader.
+ */
+public record Healing(Comparison comparison) {
+  /**
+   * Whether the cell's key expires in time: in the suspect run or, if it is absent there, in the
+   * serial runs.
+   */
+  public boolean expiresInTime(Cell cell) {
+    return comparison
+        .streamEntries(cell)
+        .findFirst()
+        .filter(entry -> entry.expiring() && entry.ttlMillis() <= getMaxStaleness().toMillis())
+        .isPresent();
+  }
+
+  /**
+   * Whether {@code cell} is a message that its consumer has handled wherever it was published, so
+   * that only the consumer's work counts.
+   */
+  public boolean isHandledMessage(Cell cell) {
+    List<Observation> runs =
+        Stream.concat(Stream.of(comparison.getSuspect()), comparison.listFullRuns().stream())
+            .filter(run -> run.streamWrites(cell).findAny().isPresent())
+            .toList();
+    return cell.element() != null
+        && !runs.isEmpty()
+        && runs.stream()
+            .allMatch(run -> run.streamWrites(cell).allMatch(write -> isDelivered(write, run)));
+  }
+
+  public static boolean isDelivered(StepAccess publish, Observation run) {
+    Set<Long> messageIds =
+        publish.step().event().messages().stream()
+            .map(MessageLink::messageId)
+            .collect(Collectors.toSet());
+    return run.getRun().steps().stream()
+        .map(RunStep::event)
+        .filter(event -> event.kind() == EventKind.ENTRY)
+        .flatMap(event -> event.messages().stream())
+        .anyMatch(link -> messageIds.contains(link.messageId()));
+  }
+
+  /**
+   * Describes the job that repairs the key of {@code cell} in time, or the reader that recovers its
+   * value.
+   */
+  public Optional<String> findRepair(Cell cell) {
+    Probes probes = new Probes(comparison);
+    List<Probes.BoundProbe> bound = probes.listProbes(cell);
+    String key = comparison.findConcreteKey(cell).key();
+    for (Observation reference : comparison.listReferences()) {
+      if (!comparison.listDifferences(reference).contains(cell)) {
+        continue;
+      }
+      Optional<String> repair =
+          bound.stream()
+              .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
+              .map(
+                  probe ->
+                      Phrases.describeSite(probe.root().site()) + " repairs " + key + " in time")
+              .findFirst()
+              .or(
+                  () ->
+                      bound.stream()
+                          .filter(probe -> !probe.isJob() && isRecoveredBy(probe, cell, reference))
+                          .findFirst()
+                          .filter(
+                              unused ->
+                                  !probes.hasUnboundReader(cell)
+                                      && bound.stream()
+                                          .noneMatch(
+                                              probe ->
+                                                  probes.haveOtherResults(
+                                                      probe,
+                                                      getSuspectExperiment(),
+                                                      Experiment.of(reference.getSubject()),
+                                                      (first, second) ->
+                                                          Probes.haveOtherEffects(first, second)
+                                                              || showsCell(
+                                                                  probe, first, second, cell))))
+                          .map(
+                              probe ->
+                                  Phrases.describeSite(probe.root().site())
+                                      + " detects that "
+                                      + key
+                                      + " is out of date and answers correctly"));
+      if (repair.isPresent()) {
+        return repair;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Finds a job that may be due and writes keys like that of {@code cell}, but did not reach that
+   * key in the sandbox.
+   */
+  public Optional<Site> findUntestedJob(Cell cell) {
+    Probes probes = new Probes(comparison);
+    Resource key = comparison.findConcreteKey(cell);
+    return probes.listReaders(cell).stream()
+        .filter(
+            reader ->
+                isDue(reader.period())
+                    && reader.trace().events().stream()
+                        .flatMap(event -> event.accesses().stream())
+                        .anyMatch(
+                            access ->
+                                access.type().isWrite()
+                                    && comparison
+                                        .getContext()
+                                        .haveSamePattern(access.resource().withoutField(), key)))
+        .filter(reader -> probes.bindReader(reader, cell).isEmpty())
+        .flatMap(reader -> reader.trace().findRootEntry().stream())
+        .map(Event::site)
+        .findFirst();
+  }
+
+  /** The job must remove the key's differences without moving them to another cell. */
+  private boolean isRepairedBy(Probes.BoundProbe job, Cell cell, Observation reference) {
+    Observer observer = comparison.getContext().observer();
+    List<Cell> before = comparison.getSuspect().listDifferences(reference);
+    if (new Probes(comparison)
+        .runProbe(job, getSuspectExperiment())
+        .filter(run -> run.streamAccesses().anyMatch(StepAccess::isWrite))
+        .isEmpty()) {
+      return false;
+    }
+    return observer
+        .observeMasked(getSuspectExperiment().withProbe(job.probe()))
+        .flatMap(
+            repaired ->
+                observer
+                    .observeMasked(Experiment.of(reference.getSubject()).withProbe(job.probe()))
+                    .filter(
+                        expected ->
+                            repaired.agreesOn(cell, expected)
+                                && repaired.listDifferences(expected).stream()
+                                    .allMatch(
+                                        other ->
+                                            before.contains(other)
+                                                // What the job writes only when it finds damage is
+                                                // its own record of the repair.
+                                                || (other.isState()
+                                                    && expected.agreesOn(other, reference)))))
+        .isPresent();
+  }
+
+  /**
+   * The reader must take another path than after the reference, and not simply write the key with
+   * new input.
+   */
+  private boolean isRecoveredBy(Probes.BoundProbe probe, Cell cell, Observation reference) {
+    Probes probes = new Probes(comparison);
+    return probes
+        .runProbe(probe, Experiment.of(reference.getSubject()))
+        .filter(
+            expected ->
+                expected.streamWrites(cell).findAny().isEmpty()
+                    || expected.getBehavior(0).hasSafeMethod())
+        .flatMap(
+            expected ->
+                probes
+                    .runProbe(probe, getSuspectExperiment())
+                    .filter(
+                        actual ->
+                            !actual
+                                    .getBehavior(0)
+                                    .listOperationKeys()
+                                    .equals(expected.getBehavior(0).listOperationKeys())
+                                || actual.streamWrites(cell).findAny().isPresent())
+                    .filter(
+                        actual ->
+                            (actual.getBehavior(0).hasSafeMethod()
+                                    && actual.agreesOn(cell, expected))
+                                || probes.haveOtherResults(
+                                    probe,
+                                    getSuspectExperiment(),
+                                    Experiment.of(Subject.SEED),
+                                    Probes::haveOtherAnswers)))
+        .isPresent();
+  }
+
+  /**
+   * A read-only request that restores the cell may say which path it took, so only stored values in
+   * its answer count.
+   */
+  private static boolean showsCell(
+      Probes.BoundProbe probe, Observation actual, Observation expected, Cell cell) {
+    if (Messages.hasSafeMethod(probe.root()) && actual.agreesOn(cell, expected)) {
+      Set<String> storedWords =
+          expected
+              .streamCells()
+              .filter(other -> other.getKey().equals(cell.getKey()))
+              .flatMap(other -> expected.collectWords(other).stream())
+              .collect(Collectors.toSet());
+      Behavior behavior = expected.getBehavior(0);
+      return behavior.listAnswerDifferences(actual.getBehavior(0)).stream()
+          .flatMap(name -> Tokens.streamWords(behavior.answer().getOrDefault(name, "")))
+          .anyMatch(storedWords::contains);
+    }
+    return Probes.haveOtherAnswers(actual, expected);
+  }
+
+  private boolean isDue(@Nullable Duration period) {
+    return period != null && period.compareTo(getMaxStaleness()) <= 0;
+  }
+
+  private Experiment getSuspectExperiment() {
+    return Experiment.of(comparison.getSuspect().getSubject());
+  }
+
+  private Duration getMaxStaleness() {
+    return comparison.getContext().declarations().maxStaleness();
+  }
+}

@@ -1,0 +1,224 @@
+package io.raceproof.oracle.consequence;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Inputs;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.experiment.Reader;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.CellEditor;
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.RunStep;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the actors' own requests, and the fleet's readers of a cell, on the final states of a
+ * comparison's runs.
+ */
+public record Probes(Comparison comparison) {
+  private static final int MAX_READER_COUNT = 12;
+
+  /**
+   * A probe for one key.
+   *
+   * @param own whether it repeats an actor's request
+   * @param period as in {@link Reader#period()}
+   */
+  record BoundProbe(Probe probe, Event root, boolean own, @Nullable Duration period) {
+    boolean isJob() {
+      return root.operation().protocol() == Protocol.JOB;
+    }
+  }
+
+  /** Lists the probes that access the key of {@code cell}, the actors' own first. */
+  List<BoundProbe> listProbes(Cell cell) {
+    return Stream.concat(
+            listOwnProbes(cell).stream(),
+            listReaders(cell).stream()
+                .limit(MAX_READER_COUNT)
+                .flatMap(reader -> bindReader(reader, cell).stream()))
+        .toList();
+  }
+
+  /** Lists one request for each endpoint among the actors that reads the key of {@code cell}. */
+  List<BoundProbe> listOwnProbes(Cell cell) {
+    Map<Site, BoundProbe> probes = new LinkedHashMap<>();
+    for (RunStep step : comparison.getSuspect().getRun().steps()) {
+      long traceId = step.event().position().traceId();
+      if (step.execution() == RunStep.Execution.INJECTED
+          && comparison
+              .getSuspect()
+              .streamAccesses()
+              .anyMatch(
+                  access ->
+                      access.step().event().position().traceId() == traceId
+                          && access.getType().isRead()
+                          && concernsCell(access, cell))) {
+        probes.putIfAbsent(
+            step.event().site(),
+            new BoundProbe(new Probe(traceId, Map.of()), step.event(), true, null));
+      }
+    }
+    return List.copyOf(probes.values());
+  }
+
+  /**
+   * Whether a known reader of {@code cell}, other than the actors' own endpoints, could not be run
+   * on its key.
+   */
+  boolean hasUnboundReader(Cell cell) {
+    List<Reader> readers = listReaders(cell);
+    return readers.size() > MAX_READER_COUNT
+        || readers.stream().anyMatch(reader -> bindReader(reader, cell).isEmpty());
+  }
+
+  /** Whether a job or a consumer is known to read keys like {@code key}. */
+  public boolean hasBackgroundReader(Resource key) {
+    return comparison.getContext().laboratory().findReaders(key).stream()
+        .flatMap(reader -> reader.trace().findRootEntry().stream())
+        .anyMatch(root -> Messages.decodeRequest(root).isEmpty());
+  }
+
+  /**
+   * Finds a reader whose answer shows the suspect run's value of {@code cell}, as opposed to that
+   * in {@code reference}.
+   */
+  public Optional<Site> findObserver(Cell cell, Observation reference) {
+    Experiment suspect = Experiment.of(comparison.getSuspect().getSubject());
+    // Reverting only this cell keeps other differences out of the answer.
+    Experiment baseline =
+        CellEditor.revertCells(comparison.getSuspect(), reference, List.of(cell))
+            .filter(edits -> cell.element() == null)
+            .map(suspect::withFinalEdits)
+            .orElse(Experiment.of(reference.getSubject()));
+    return listProbes(cell).stream()
+        .filter(probe -> haveOtherResults(probe, suspect, baseline, Probes::haveOtherAnswers))
+        .map(probe -> probe.root.site())
+        .findFirst();
+  }
+
+  Optional<Observation> runProbe(BoundProbe probe, Experiment base) {
+    return comparison.getContext().observer().observeRaw(base.withProbe(probe.probe));
+  }
+
+  /**
+   * Whether the probe runs after both experiments and {@code difference} holds, also with noise
+   * masked.
+   */
+  boolean haveOtherResults(
+      BoundProbe probe,
+      Experiment first,
+      Experiment second,
+      BiPredicate<Observation, Observation> difference) {
+    Observer observer = comparison.getContext().observer();
+    return Stream.<Function<Experiment, Optional<Observation>>>of(
+            observer::observeRaw, observer::observeMasked)
+        .allMatch(
+            observation ->
+                observation
+                    .apply(first.withProbe(probe.probe))
+                    .flatMap(
+                        one ->
+                            observation
+                                .apply(second.withProbe(probe.probe))
+                                .filter(other -> difference.test(one, other)))
+                    .isPresent());
+  }
+
+  static boolean haveOtherAnswers(Observation first, Observation second) {
+    return !first.getBehavior(0).answer().equals(second.getBehavior(0).answer());
+  }
+
+  static boolean haveOtherEffects(Observation first, Observation second) {
+    return first.listDifferences(second).stream().anyMatch(cell -> cell.kind() == Cell.Kind.EFFECT);
+  }
+
+  List<Reader> listReaders(Cell cell) {
+    Set<List<CodeFrame>> ownSites =
+        comparison
+            .getSuspect()
+            .streamAccesses()
+            .filter(access -> concernsCell(access, cell))
+            .map(access -> access.step().event().site().frames())
+            .collect(Collectors.toSet());
+    Set<Site> ownRoots =
+        listOwnProbes(cell).stream()
+            .filter(probe -> !probe.isJob())
+            .map(probe -> probe.root.site())
+            .collect(Collectors.toSet());
+    return comparison
+        .getContext()
+        .laboratory()
+        .findReaders(comparison.findConcreteKey(cell))
+        .stream()
+        .filter(
+            reader ->
+                reader
+                    .trace()
+                    .findRootEntry()
+                    .filter(
+                        root ->
+                            !ownRoots.contains(root.site())
+                                || reader.trace().events().stream()
+                                    .noneMatch(event -> ownSites.contains(event.site().frames())))
+                    .isPresent())
+        .toList();
+  }
+
+  Optional<BoundProbe> bindReader(Reader reader, Cell cell) {
+    Event root = reader.trace().findRootEntry().orElseThrow();
+    return Rebinding.listProposals(comparison, cell, reader.trace()).stream()
+        .map(
+            substitutions ->
+                new BoundProbe(
+                    new Probe(reader.trace().traceId(), substitutions),
+                    root,
+                    false,
+                    reader.period()))
+        .filter(
+            probe ->
+                runProbe(probe, Experiment.of(comparison.getSuspect().getSubject()))
+                    .filter(
+                        run -> run.streamAccesses().anyMatch(access -> concernsCell(access, cell)))
+                    .isPresent())
+        .findFirst();
+  }
+
+  /** Whether {@code access} names the cell's key, or a predicate whose values that key holds. */
+  private boolean concernsCell(StepAccess access, Cell cell) {
+    Resource key = comparison.findConcreteKey(cell);
+    if (access.getKey().equals(key)
+        || comparison.streamEntries(cell).anyMatch(entry -> entry.key().equals(access.getKey()))) {
+      return true;
+    }
+    return comparison.getContext().haveSamePattern(access.getKey(), key)
+        && !KeyPattern.inferPattern(access.getKey().key())
+            .equals(KeyPattern.inferPattern(key.key()))
+        && Tokens.collectWords(
+                comparison
+                    .streamEntries(cell)
+                    .map(entry -> DisplayText.describeValue(entry.value())))
+            .containsAll(Inputs.collectVariableWords(access.getKey().key()));
+  }
+}

@@ -1,0 +1,23 @@
+package io.raceproof.oracle.experiment;
+
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.Run;
+import java.util.List;
+import java.util.Optional;
+
+/** All that the oracle learns beyond a {@link Trial}. Equal arguments give equal results. */
+public interface Laboratory {
+  /**
+   * Returns the run, or empty if the recording cannot serve it. With probes, the run holds only the
+   * steps of the last one, as actor 0.
+   */
+  Optional<Run> runExperiment(Experiment experiment);
+
+  List<Reader> findReaders(Resource key);
+
+  /** Returns the words in the actors' request paths that are parameters, not parts of a route. */
+  List<String> findPathParameters();
+
+  /** Returns a name that all keys of one kind share, such as a table's rows and predicates. */
+  String getPattern(Resource key);
+}

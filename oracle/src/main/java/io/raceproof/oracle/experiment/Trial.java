@@ -1,0 +1,30 @@
+package io.raceproof.oracle.experiment;
+
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.StoreState;
+import java.util.List;
+
+/**
+ * What all suspect runs of one set of actors are judged against.
+ *
+ * @param serialOrders every order in which production could run some or all of the actors without
+ *     overlap, and each actor alone
+ * @param issueOrder the causal order in which the actors' conflicting operations were issued, where
+ *     one exists and nothing enforces it
+ * @param contested the witness's key, whose harm is preferred when a run has several
+ */
+public record Trial(
+    StoreState seed,
+    List<List<Integer>> serialOrders,
+    List<Integer> issueOrder,
+    Resource contested) {
+  public List<Integer> listActors() {
+    return serialOrders.stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
+  /** Lists the orders in which all actors take part. */
+  public List<List<Integer>> listFullOrders() {
+    int actorCount = listActors().size();
+    return serialOrders.stream().filter(order -> order.size() == actorCount).toList();
+  }
+}

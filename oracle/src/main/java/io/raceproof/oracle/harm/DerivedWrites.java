@@ -1,0 +1,217 @@
+package io.raceproof.oracle.harm;
+
+import io.raceproof.oracle.anomaly.Acceptance;
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.DependencyGraph;
+import io.raceproof.oracle.anomaly.Edge;
+import io.raceproof.oracle.anomaly.Inputs;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Probes;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.Event;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Finds a write that is missing or wrong because its actor decided by a stale read. */
+public record DerivedWrites(Comparison comparison) {
+  private static final int LATER_REQUEST_COUNT = 6;
+
+  public Optional<Violation> findViolation() {
+    return findCells(this::isMissing).or(() -> findCells(this::isWrongForReader));
+  }
+
+  public Optional<Violation> findDuplicateAllocation() {
+    return findCells(this::isExclusiveValue)
+        .map(
+            violation ->
+                violation.withConsequence(
+                    "Two clients are given a value that no serial order hands out twice."));
+  }
+
+  private Optional<Violation> findCells(Predicate<Cell> condition) {
+    if (comparison.listActors().stream().noneMatch(new DependencyGraph(comparison)::hasStaleRead)
+        || comparison.listActors().stream()
+            .anyMatch(
+                actor ->
+                    comparison.getAcceptance(actor) != Acceptance.ACCEPTED
+                        || comparison.reactsToContention(actor))) {
+      return Optional.empty();
+    }
+    Predicate<Cell> candidate =
+        cell ->
+            comparison.getInputs().belongsToEntity(cell)
+                || (cell.isState()
+                    && !Inputs.collectVariableWords(cell.getKey().key()).isEmpty()
+                    && comparison.listFullRuns().stream()
+                        .flatMap(run -> run.collectWords(cell).stream())
+                        .anyMatch(comparison.getInputs()::isId));
+    List<Cell> cells =
+        comparison.findEvidence(candidate).isEmpty()
+            ? List.of()
+            : comparison.findEvidence(candidate.and(condition));
+    if (cells.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Edge> edges = new DependencyGraph(comparison).findAntiDependencies(cells);
+    return Optional.of(
+        new Violation(
+            Violation.Kind.STALE_INPUT,
+            cells,
+            edges,
+            Phrases.describeStaleRead(edges)
+                + ", so "
+                + Phrases.describeEnding(comparison, cells)));
+  }
+
+  /**
+   * Every serial order writes the key, other than on the path of a refusal, and the suspect run
+   * does not.
+   */
+  private boolean isMissing(Cell cell) {
+    Predicate<StepAccess> coversCell =
+        write ->
+            write.access().resource().field().isEmpty()
+                || cell.resource().field().isEmpty()
+                || write.access().resource().field().equals(cell.resource().field());
+    Observation suspect = comparison.getSuspect();
+    return suspect.agreesOn(cell, comparison.getSeed())
+        && comparison.listFullRuns().stream()
+            .allMatch(
+                serial ->
+                    serial
+                        .streamWrites(cell)
+                        .filter(coversCell)
+                        .anyMatch(
+                            write ->
+                                write.getActor() < 0
+                                    || (suspect
+                                            .streamAccesses(write.getActor())
+                                            .noneMatch(
+                                                other ->
+                                                    other
+                                                            .step()
+                                                            .event()
+                                                            .site()
+                                                            .frames()
+                                                            .equals(
+                                                                write
+                                                                    .step()
+                                                                    .event()
+                                                                    .site()
+                                                                    .frames())
+                                                        && other.isAddition())
+                                        && !omitsWork(serial, write.getActor()))))
+        && (suspect.streamWrites(cell).noneMatch(coversCell)
+            || (cell.element() == null && haveEqualReferences(cell)));
+  }
+
+  /**
+   * A branch that replaces a note of its own, such as "still waiting", omits no work that the other
+   * actor did first.
+   */
+  private boolean omitsWork(Observation serial, int actor) {
+    List<Behavior.Action> omitted =
+        serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor));
+    return serial
+        .streamAccesses(actor)
+        .filter(access -> access.getType().isRead())
+        .anyMatch(
+            read ->
+                omitted.stream()
+                    .anyMatch(
+                        action ->
+                            action
+                                .pattern()
+                                .equals(
+                                    comparison
+                                        .getContext()
+                                        .laboratory()
+                                        .getPattern(read.getKey()))));
+  }
+
+  /** All references agree on the value, and a reader shows that the suspect run stored another. */
+  private boolean isWrongForReader(Cell cell) {
+    Observation reference = comparison.listFullRuns().get(0);
+    return reference.getValue(cell) != null
+        && haveEqualReferences(cell)
+        && comparison
+            .getSuspect()
+            .streamWrites(cell)
+            .noneMatch(
+                write ->
+                    comparison.getSuspect().getBehavior(write.getActor()).hasSafeMethod()
+                        && write.isAddition())
+        && Refusal.listEscaped(comparison).isEmpty()
+        && new Probes(comparison).findObserver(cell, reference).isPresent();
+  }
+
+  /**
+   * An actor stores and returns the value that it gets only by going first, as the other does, and
+   * no later request gets that value.
+   */
+  private boolean isExclusiveValue(Cell cell) {
+    Observation suspect = comparison.getSuspect();
+    for (List<Integer> order : comparison.getContext().trial().listFullOrders()) {
+      Observation serial = comparison.getSerialRun(order);
+      int actor = order.get(order.size() - 1);
+      Behavior actual = suspect.getBehavior(actor);
+      for (String name : actual.listAnswerDifferences(serial.getBehavior(actor))) {
+        String value = actual.answer().getOrDefault(name, "");
+        Set<String> words = Tokens.collectWords(value);
+        words.removeAll(
+            Tokens.collectWords(serial.getBehavior(actor).answer().getOrDefault(name, "")));
+        if (!words.isEmpty()
+            && !actual.hasSafeMethod()
+            && !omitsWork(serial, actor)
+            && value.equals(suspect.getBehavior(order.get(0)).answer().get(name))
+            && suspect.isWrittenBy(cell, actor)
+            && !suspect.agreesOn(cell, serial)
+            && suspect.collectWords(cell).containsAll(words)
+            && isNeverRepeated(serial, actor, name, value)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isNeverRepeated(Observation serial, int actor, String name, String value) {
+    Event root = serial.getBehavior(actor).findRoot().orElseThrow();
+    Set<String> ownWords = comparison.getInputs().collectOwnWords(actor);
+    Experiment experiment = Experiment.of(serial.getSubject());
+    for (int count = 1; count <= LATER_REQUEST_COUNT; count++) {
+      int offset = count;
+      experiment =
+          experiment.withProbe(
+              new Probe(
+                  root.position().traceId(),
+                  Inputs.listIds(root).stream()
+                      .distinct()
+                      .filter(id -> Tokens.streamWords(id).anyMatch(ownWords::contains))
+                      .collect(Collectors.toMap(id -> id, id -> Inputs.alterId(id, offset)))));
+      if (comparison
+          .getContext()
+          .observer()
+          .observeRaw(experiment)
+          .filter(later -> !value.equals(later.getBehavior(0).answer().get(name)))
+          .isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean haveEqualReferences(Cell cell) {
+    return comparison.listFullRuns().stream()
+        .allMatch(run -> run.agreesOn(cell, comparison.listFullRuns().get(0)));
+  }
+}

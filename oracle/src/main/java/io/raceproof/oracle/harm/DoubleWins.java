@@ -1,0 +1,319 @@
+package io.raceproof.oracle.harm;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.DependencyGraph;
+import io.raceproof.oracle.anomaly.Edge;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.StateEdit;
+import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.CellEditor;
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the harm that remains when every actor passes a check which refuses one of them in a serial
+ * order.
+ */
+public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
+  private static final int MAX_QUANTITY_COUNT = 3;
+
+  public Optional<Violation> findViolation() {
+    if (refusals.isEmpty() || isLimitedInTime()) {
+      return Optional.empty();
+    }
+    return findChangedCheck()
+        .or(() -> new SurplusWrites(this).findViolation())
+        .or(this::findReplacedWin)
+        .or(this::findExhaustedQuantity);
+  }
+
+  /**
+   * Whether the check counts its requests in a cell that expires in time, as a rate limiter does.
+   */
+  public boolean isLimitedInTime() {
+    List<Cell> checked = listCheckedCells();
+    return !checked.isEmpty()
+        && checked.stream().allMatch(new Healing(comparison)::expiresInTime)
+        && checked.stream()
+            .anyMatch(
+                cell ->
+                    comparison.getSeed().streamEntries(cell).findAny().isPresent()
+                        ? comparison.getSuspect().streamEntries(cell).findAny().isPresent()
+                        : comparison
+                            .getSuspect()
+                            .streamWrites(cell)
+                            .allMatch(StepAccess::isAddition));
+  }
+
+  public boolean isAnswered() {
+    return refusals.stream()
+        .anyMatch(
+            refusal ->
+                refusal.isAnswered()
+                    && !comparison.getSoloBehavior(refusal.actor()).hasSafeMethod());
+  }
+
+  /**
+   * Whether the actors send one endpoint different requests, as opposed to one intent that arrives
+   * twice.
+   */
+  public boolean areCompeting() {
+    return haveSameEndpoint()
+        && comparison.listActors().stream()
+            .anyMatch(actor -> !comparison.getInputs().collectOwnWords(actor).isEmpty());
+  }
+
+  /** The cell that decides the refusal ends as after no serial order. */
+  private Optional<Violation> findChangedCheck() {
+    Set<Cell> deciding = new HashSet<>();
+    for (Refusal refusal : refusals) {
+      List<Cell> differences = comparison.listDifferences();
+      List<Cell> checked =
+          refusal.listCheckedCells().stream()
+              .filter(cell -> differences.stream().anyMatch(cell::hasSameLocation))
+              .toList();
+      if (refusal.dependsOn(checked)) {
+        deciding.addAll(checked);
+      }
+    }
+    return Optional.of(
+            comparison.findEvidence(cell -> deciding.stream().anyMatch(cell::hasSameLocation)))
+        .filter(cells -> !cells.isEmpty())
+        .map(
+            cells ->
+                createViolation(
+                    cells,
+                    Phrases.describeEnding(comparison, cells),
+                    "The data that the check protects ends in a state that the check exists to prevent."));
+  }
+
+  /** One actor's claim replaces the other's, although both are told that they have won. */
+  private Optional<Violation> findReplacedWin() {
+    for (Refusal refusal : refusals) {
+      Observation replacing = comparison.getSoloRun(refusal.actor());
+      List<Cell> replaced =
+          refusal.listCheckedCells().stream()
+              .filter(this::isLasting)
+              .filter(
+                  cell ->
+                      !comparison.getSuspect().agreesOn(cell, refusal.before())
+                          && comparison.getSuspect().agreesOn(cell, replacing)
+                          && !replacing.agreesOn(cell, comparison.getSeed()))
+              .toList();
+      if (refusals.size() == comparison.listFullRuns().size()
+          && refusal.isAnswered()
+          && contradictsEarlierWin(refusal, replaced)) {
+        return Optional.of(
+            createViolation(
+                replaced,
+                Phrases.describeEnding(comparison, replaced) + " although both are accepted",
+                "Both clients are told that they succeeded, and the store keeps only one result."));
+      }
+      if (replacesGeneratedId(refusal)) {
+        return Optional.of(
+            createViolation(
+                refusal.listCheckedCells(),
+                "each is given an id of its own, and only one is stored",
+                "One client holds an id that the store no longer has."));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean contradictsEarlierWin(Refusal refusal, List<Cell> replaced) {
+    if (haveSameEndpoint()) {
+      return refusal.before().getRun().actorOrder().stream()
+          .map(comparison.getInputs()::collectOwnWords)
+          .anyMatch(
+              words ->
+                  replaced.stream()
+                      .anyMatch(
+                          cell ->
+                              !Collections.disjoint(words, refusal.before().collectWords(cell))));
+    }
+    // Two endpoints that make the same change may each add a note of their own to it.
+    return refusal.dependsOn(
+        replaced.stream()
+            .filter(
+                cell ->
+                    refusal.before().collectWords(cell).stream()
+                        .noneMatch(
+                            word ->
+                                comparison.getSuspect().collectWords(cell).contains(word)
+                                    && !comparison.getSeed().collectWords(cell).contains(word)))
+            .toList());
+  }
+
+  /**
+   * Noise is equal only up to renaming: a serial order hands both actors one random value, and the
+   * suspect run two.
+   */
+  private boolean replacesGeneratedId(Refusal refusal) {
+    Observer observer = comparison.getContext().observer();
+    Observation first = observer.observeRaw(refusal.before().getSubject());
+    List<Cell> checked = refusal.listCheckedCells();
+    return checked.stream()
+            .allMatch(
+                cell ->
+                    isLasting(cell)
+                        && Objects.toString(refusal.before().getValue(cell), "")
+                            .contains(Tokens.NOISE))
+        && checked.stream()
+            .anyMatch(
+                cell -> {
+                  String id = Objects.toString(first.getValue(cell), "");
+                  return Stream.of(refusal.serial(), comparison.getSuspect())
+                          .map(run -> observer.observeRaw(run.getSubject()))
+                          .map(
+                              run ->
+                                  comparison.listActors().stream()
+                                      .allMatch(
+                                          actor ->
+                                              run.getBehavior(actor)
+                                                  .answer()
+                                                  .containsValue(
+                                                      Objects.toString(run.getValue(cell), id))))
+                          .toList()
+                          .equals(List.of(true, false))
+                      && !observer.dependsOnClock(first.getSubject(), cell);
+                });
+  }
+
+  /**
+   * A last unit that is taken twice looks like a flag that is cleared twice, until the seed holds
+   * enough for both actors.
+   */
+  private Optional<Violation> findExhaustedQuantity() {
+    Observation seed = comparison.getSeed();
+    Observer observer = comparison.getContext().observer();
+    Refusal refusal = refusals.get(0);
+    for (Cell cell :
+        refusal.listCheckedCells().stream()
+            .filter(
+                each ->
+                    isLasting(each)
+                        && each.element() == null
+                        && seed.findNumber(each).isPresent()
+                        && refusal.before().findNumber(each).isPresent())
+            .limit(MAX_QUANTITY_COUNT)
+            .toList()) {
+      BigDecimal initial = seed.findNumber(cell).orElseThrow();
+      BigDecimal ample =
+          comparison.listActors().stream()
+              .map(
+                  actor ->
+                      initial.subtract(
+                          comparison.getSoloRun(actor).findNumber(cell).orElse(initial)))
+              .reduce(initial, BigDecimal::add);
+      Optional<List<StateEdit>> edits =
+          CellEditor.writeCell(seed, cell, ample.toPlainString()).map(List::of);
+      boolean lost =
+          edits
+              .flatMap(
+                  each ->
+                      observer
+                          .observeRaw(
+                              Experiment.of(refusal.serial().getSubject()).withSeedEdits(each))
+                          .filter(
+                              serial ->
+                                  comparison.listActors().stream()
+                                          .allMatch(actor -> serial.isWrittenBy(cell, actor))
+                                      && serial
+                                          .findNumber(cell)
+                                          .filter(left -> left.compareTo(initial) == 0)
+                                          .isPresent())
+                          .flatMap(
+                              serial ->
+                                  observer
+                                      .observeRaw(
+                                          Experiment.of(comparison.getSuspect().getSubject())
+                                              .withSeedEdits(each))
+                                      .filter(suspect -> !suspect.agreesOn(cell, serial))))
+              .isPresent();
+      if (lost) {
+        Violation violation =
+            createViolation(
+                List.of(cell),
+                "both take the last of "
+                    + Phrases.describeCell(cell)
+                    + ", which ends as "
+                    + comparison.getSuspect().getValue(cell)
+                    + " as if only one had",
+                "More is handed out than exists, and the store does not show it.");
+        return Optional.of(
+            new Violation(
+                Violation.Kind.OVERWRITTEN_UPDATE,
+                violation.cells(),
+                violation.edges(),
+                violation.summary(),
+                violation.consequence(),
+                null));
+      }
+    }
+    return Optional.empty();
+  }
+
+  Violation createViolation(List<Cell> cells, String ending, String consequence) {
+    List<Edge> edges = new DependencyGraph(comparison).findAntiDependencies(listCheckedCells());
+    return new Violation(
+            Violation.Kind.DOUBLE_WIN,
+            cells,
+            edges,
+            Phrases.describeStaleRead(edges)
+                + " and passes a check that would have refused it, so "
+                + ending)
+        .withConsequence(consequence);
+  }
+
+  List<Cell> listCheckedCells() {
+    return refusals.stream()
+        .flatMap(refusal -> refusal.listCheckedCells().stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean isLasting(Cell cell) {
+    return !new Healing(comparison).expiresInTime(cell)
+        && !comparison.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING);
+  }
+
+  private boolean haveSameEndpoint() {
+    return comparison.listActors().stream()
+                .map(
+                    actor ->
+                        comparison.getSoloBehavior(actor).actions().stream()
+                            .map(Behavior.Action::frames)
+                            .collect(Collectors.toSet()))
+                .distinct()
+                .count()
+            == 1
+        && comparison.listActors().stream()
+                .map(
+                    actor ->
+                        comparison
+                            .getSoloBehavior(actor)
+                            .findRoot()
+                            .map(
+                                root ->
+                                    comparison.getInputs().inferPattern(Messages.getPath(root))))
+                .distinct()
+                .count()
+            == 1;
+  }
+}

@@ -1,0 +1,241 @@
+package io.raceproof.oracle.harm;
+
+import io.raceproof.oracle.anomaly.Acceptance;
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.CellEditor;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.run.RunStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A serial run in which {@code actor} omits work that it does alone, because of what earlier actors
+ * did.
+ *
+ * @param before the run of those earlier actors
+ */
+public record Refusal(Comparison comparison, Observation serial, Observation before, int actor) {
+  /**
+   * Lists the refusals that the suspect run escapes: each of its actors does the work that it does
+   * alone.
+   */
+  public static List<Refusal> listEscaped(Comparison comparison) {
+    List<Refusal> refusals = new ArrayList<>();
+    for (List<Integer> order : comparison.getContext().trial().listFullOrders()) {
+      List<Integer> earlier = order.subList(0, order.size() - 1);
+      if (comparison.getContext().trial().serialOrders().contains(earlier)) {
+        Refusal refusal =
+            new Refusal(
+                comparison,
+                comparison.getSerialRun(order),
+                comparison.getSerialRun(earlier),
+                order.get(order.size() - 1));
+        if (!refusal.listOmittedActions().isEmpty()) {
+          refusals.add(refusal);
+        }
+      }
+    }
+    boolean anyRefused =
+        comparison.listActors().stream()
+            .anyMatch(
+                actor ->
+                    comparison.getAcceptance(actor) == Acceptance.REFUSED
+                        && refusals.stream().noneMatch(refusal -> refusal.actor == actor));
+    return !anyRefused && refusals.stream().allMatch(Refusal::isEscaped) ? refusals : List.of();
+  }
+
+  /** Whether the client is told of the refusal. */
+  public boolean isAnswered() {
+    return getBehavior().hasOtherDecision(comparison.getSoloBehavior(actor));
+  }
+
+  /** Whether no client waits for the refused work, so that the path taken is its only answer. */
+  boolean isDetached() {
+    return getBehavior().answer().isEmpty()
+        || listOmittedActions().stream().allMatch(Behavior.Action::detached);
+  }
+
+  /** Whether the refused work sends a call or a message, whose receiver may ignore a repeat. */
+  boolean omitsMessage() {
+    return comparison.getSoloBehavior(actor).steps().stream()
+        .map(RunStep::event)
+        .filter(
+            event ->
+                event.kind() == EventKind.CALL
+                    || comparison
+                        .getSoloRun(actor)
+                        .streamAccesses()
+                        .anyMatch(
+                            access ->
+                                access.step().event().equals(event)
+                                    && Healing.isDelivered(access, comparison.getSoloRun(actor))))
+        .anyMatch(
+            event ->
+                listOmittedActions().stream()
+                    .anyMatch(action -> action.frames().equals(event.site().frames())));
+  }
+
+  /** Lists the cells that the earlier actors changed in the keys which the refused actor checks. */
+  List<Cell> listCheckedCells() {
+    return before.listDifferences(comparison.getSeed()).stream()
+        .filter(Cell::isState)
+        .filter(
+            cell ->
+                serial
+                    .streamAccesses(actor)
+                    .filter(
+                        read ->
+                            read.getType().isRead()
+                                && read.getType() != AccessType.INCREMENT
+                                && read.getType() != AccessType.CLAIM)
+                    .anyMatch(
+                        read ->
+                            serial.maskKey(read.getKey()).equals(cell.getKey())
+                                ? cell.element() != null
+                                    || read.access().resource().overlaps(cell.resource())
+                                : serial
+                                    .streamWrites(cell)
+                                    .flatMap(write -> write.step().event().accesses().stream())
+                                    .anyMatch(
+                                        write ->
+                                            write.resource().overlaps(read.access().resource())
+                                                && comparison
+                                                    .getContext()
+                                                    .haveSamePattern(
+                                                        read.getKey(),
+                                                        comparison.findConcreteKey(cell)))))
+        .toList();
+  }
+
+  /**
+   * Whether the refusal depends on {@code cells}: with their values from the seed, the actor does
+   * its work.
+   */
+  boolean dependsOn(List<Cell> cells) {
+    if (cells.isEmpty() || cells.containsAll(listCheckedCells())) {
+      return !cells.isEmpty();
+    }
+    return CellEditor.revertCells(before, comparison.getSeed(), cells)
+        .flatMap(
+            edits ->
+                getBehavior()
+                    .findRoot()
+                    .flatMap(
+                        root ->
+                            comparison
+                                .getContext()
+                                .observer()
+                                .observeRaw(
+                                    Experiment.of(before.getSubject())
+                                        .withFinalEdits(edits)
+                                        .withProbe(
+                                            new Probe(root.position().traceId(), Map.of())))))
+        .filter(run -> attemptsAll(run.getBehavior(0)))
+        .isPresent();
+  }
+
+  /** Whether the suspect run's value of {@code cell} comes from work that the refusal omits. */
+  boolean prevents(Cell cell) {
+    return comparison.getSuspect().streamWrites(cell).anyMatch(this::isOmitted)
+        || (comparison.getSuspect().isWrittenBy(cell, actor)
+            && listCheckedCells().stream()
+                .allMatch(
+                    checked ->
+                        comparison
+                            .getSoloRun(actor)
+                            .streamWrites(checked)
+                            .anyMatch(this::isOmitted)));
+  }
+
+  private boolean isOmitted(StepAccess write) {
+    return write.getActor() == actor
+        && listOmittedActions().stream()
+            .anyMatch(action -> action.frames().equals(write.step().event().site().frames()));
+  }
+
+  private boolean isEscaped() {
+    Behavior actual = comparison.getSuspect().getBehavior(actor);
+    Behavior alone = comparison.getSoloBehavior(actor);
+    if (storesRefusal()) {
+      return false;
+    }
+    if (!isAnswered()) {
+      return attemptsAll(actual)
+          && !alone.omitsActionOf(actual)
+          && !actual.hasOtherScriptResult(alone);
+    }
+    // A callee or consumer that ignores the repeat ends the double win, whatever the client is
+    // told.
+    boolean stoppedLater =
+        actual.listOmittedActions(alone).stream()
+            .anyMatch(
+                action ->
+                    listOmittedActions().contains(action)
+                        && !isAttempted(action, actual)
+                        && comparison
+                            .getSuspect()
+                            .streamAccesses(actor)
+                            .noneMatch(
+                                read ->
+                                    read.getType().isRead()
+                                        && comparison
+                                            .getContext()
+                                            .laboratory()
+                                            .getPattern(read.getKey())
+                                            .equals(action.pattern())));
+    return !stoppedLater
+        && !actual.answer().equals(getBehavior().answer())
+        && (!actual.hasOtherDecision(alone)
+            || comparison.getAcceptance(actor) == Acceptance.ACCEPTED);
+  }
+
+  /**
+   * Whether the actor's own record ends as it does after the refusal, so that a later check has
+   * refused it.
+   */
+  private boolean storesRefusal() {
+    Observation suspect = comparison.getSuspect();
+    Observation alone = comparison.getSoloRun(actor);
+    List<Cell> own =
+        serial.listDifferences(alone).stream()
+            .filter(
+                cell ->
+                    before.agreesOn(cell, comparison.getSeed())
+                        && serial.isWrittenBy(cell, actor)
+                        && alone.isWrittenBy(cell, actor))
+            .toList();
+    return !own.isEmpty() && own.stream().allMatch(cell -> suspect.agreesOn(cell, serial));
+  }
+
+  private boolean attemptsAll(Behavior behavior) {
+    return listOmittedActions().stream().allMatch(action -> isAttempted(action, behavior));
+  }
+
+  private static boolean isAttempted(Behavior.Action action, Behavior behavior) {
+    return behavior.actions().contains(action)
+        || behavior.steps().stream()
+            .map(RunStep::event)
+            .anyMatch(
+                event ->
+                    event.site().frames().equals(action.frames())
+                        && event.accesses().stream()
+                            .anyMatch(access -> access.type() != AccessType.READ));
+  }
+
+  private List<Behavior.Action> listOmittedActions() {
+    return getBehavior().listOmittedActions(comparison.getSoloBehavior(actor));
+  }
+
+  private Behavior getBehavior() {
+    return serial.getBehavior(actor);
+  }
+}

@@ -1,0 +1,34 @@
+package io.raceproof.oracle.harm;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.protocol.event.KeyPattern;
+
+/** The declarations that decide an undecided run. */
+public final class Remedies {
+  private Remedies() {}
+
+  public static String declareCell(Comparison comparison, Cell cell) {
+    String name = cell.getKey().key();
+    return cell.isState()
+        ? "resources: [{keys: \"%s\", kind: business}] (or kind: bookkeeping)"
+            .formatted(
+                comparison.getInputs().inferPattern(name).replace(KeyPattern.PLACEHOLDER, "*"))
+        : "dependencies: [{match: \"%s *%s\", kind: effect, repeatable: true}] (or kind: query)"
+            .formatted(
+                name.substring(0, name.indexOf(' ')),
+                comparison
+                    .getInputs()
+                    .inferPattern(name.substring(name.indexOf('/')))
+                    .replace(KeyPattern.PLACEHOLDER, "*"));
+  }
+
+  public static String declareInvariant(Comparison comparison) {
+    return "invariants: [{name: NAME, keys: \"%s\", expression: CONDITION}]"
+        .formatted(
+            comparison
+                .getInputs()
+                .inferPattern(comparison.getContext().trial().contested().key())
+                .replace(KeyPattern.PLACEHOLDER, "*"));
+  }
+}

@@ -1,0 +1,59 @@
+package io.raceproof.oracle.harm;
+
+import io.raceproof.oracle.anomaly.Acceptance;
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.consequence.Decisions;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes cells that only count the paths which requests took, such as retries and cache misses.
+ */
+public record WorkCounts(Comparison comparison) {
+  public boolean countsWork(Cell cell) {
+    List<StepAccess> accesses =
+        Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())
+            .flatMap(run -> run.streamAccesses(cell))
+            .toList();
+    boolean inserted = cell.getKey().key().contains(Tokens.NOISE);
+    if (accesses.isEmpty()
+        || !accesses.stream()
+            .allMatch(
+                access ->
+                    access.getActor() >= 0
+                        && (access.isAddition() || (inserted && access.isWrite())))) {
+      return false;
+    }
+    boolean readOnlyRequests =
+        accesses.stream()
+            .allMatch(access -> comparison.getSoloBehavior(access.getActor()).hasSafeMethod());
+    boolean undisturbedPath =
+        comparison.listActors().stream()
+            .anyMatch(actor -> !comparison.getSoloRun(actor).agreesOn(cell, comparison.getSeed()));
+    boolean allAccepted =
+        comparison.listActors().stream()
+            .allMatch(actor -> comparison.getAcceptance(actor) == Acceptance.ACCEPTED);
+    boolean shared = !comparison.getInputs().belongsToEntity(cell);
+    if (shared && comparison.getContext().observer().isSequence(cell)) {
+      return true;
+    }
+    boolean countsEvents =
+        shared && accesses.stream().allMatch(access -> access.access().isUnitIncrement());
+    boolean retried =
+        allAccepted
+            && Refusal.listEscaped(comparison).isEmpty()
+            && cell.element() != null
+            && comparison
+                .getSuspect()
+                .streamWrites(cell)
+                .anyMatch(write -> comparison.isContentionStep(write.step()));
+    return (countsEvents
+            || retried
+            || readOnlyRequests
+            || (!undisturbedPath && (shared || allAccepted)))
+        && new Decisions(comparison).findDependentDecision(List.of(cell)).isEmpty();
+  }
+}

@@ -1,0 +1,2 @@
+/** The kinds of evidence that confirm a harm. */
+package io.raceproof.oracle.harm;

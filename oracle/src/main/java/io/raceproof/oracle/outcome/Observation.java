@@ -1,0 +1,291 @@
+package io.raceproof.oracle.outcome;
+
+import io.raceproof.oracle.experiment.Laboratory;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of one run, with whatever differs in a repetition of it masked. Immutable. */
+public final class Observation {
+  private final Subject subject;
+  private final Run run;
+  private final List<StepAccess> accesses;
+  private final List<OutsideCall> calls;
+  private final Map<Cell, String> cells = new LinkedHashMap<>();
+  private final Map<Resource, Resource> maskedKeys = new HashMap<>();
+  private final Map<Integer, Cell> cellsByCallIndex = new HashMap<>();
+  private final Map<Integer, Behavior> behaviors = new HashMap<>();
+
+  /**
+   * What all observations of a trial share.
+   *
+   * @param unmaskedCells cells that depend on another actor, and so are never noise
+   * @param accumulatedTtlKeys keys whose time to live is a quantity that actors add to
+   */
+  record Settings(
+      Declarations declarations,
+      Laboratory laboratory,
+      Set<Cell> unmaskedCells,
+      Set<Resource> accumulatedTtlKeys,
+      StoreState seed,
+      @Nullable MaskedValues maskedValues) {
+    Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
+      return new Settings(declarations, laboratory, unmasked, accumulatedTtlKeys, seed, values);
+    }
+
+    private String getRepresentative(Cell location, String text) {
+      return maskedValues == null ? text : maskedValues.getRepresentative(location, text);
+    }
+  }
+
+  Observation(Subject subject, Run run, Run repetition, Settings settings) {
+    this.subject = subject;
+    this.run = run;
+    accesses = StepAccess.listAll(run);
+    calls = OutsideCall.listAll(run, settings.declarations);
+    List<Item> items = listItems(run, settings);
+    List<Item> masked =
+        Item.maskAll(items, run.equals(repetition) ? items : listItems(repetition, settings));
+    for (int index = 0; index < items.size(); index++) {
+      addCells(items.get(index), masked.get(index), settings);
+    }
+    int itemIndex = run.finalState().entries().size();
+    for (OutsideCall call : OutsideCall.selectAccepted(calls)) {
+      cellsByCallIndex.put(call.index(), createElementCell(masked.get(itemIndex++), settings));
+    }
+    for (int actor : run.actorOrder()) {
+      Map<String, String> answer = new TreeMap<>();
+      for (Item response :
+          Item.maskAll(listResponses(run, actor), listResponses(repetition, actor))) {
+        response.leaves().stream()
+            .sorted(Comparator.comparing(Leaf::value))
+            .forEach(
+                leaf ->
+                    answer.merge(
+                        response.key().key() + " " + leaf.field() + " " + leaf.path(),
+                        leaf.value(),
+                        (first, second) -> first + ", " + second));
+      }
+      behaviors.put(
+          actor,
+          new Behavior(
+              run.steps().stream().filter(step -> step.actorIndex() == actor).toList(),
+              answer,
+              collectActions(actor, settings.laboratory)));
+    }
+  }
+
+  public Subject getSubject() {
+    return subject;
+  }
+
+  public Run getRun() {
+    return run;
+  }
+
+  public List<OutsideCall> getCalls() {
+    return calls;
+  }
+
+  /** Returns the cell of an accepted call. */
+  public Cell getCell(OutsideCall call) {
+    return Objects.requireNonNull(cellsByCallIndex.get(call.index()));
+  }
+
+  public boolean hasActor(int actor) {
+    return behaviors.containsKey(actor);
+  }
+
+  public Behavior getBehavior(int actor) {
+    return behaviors.getOrDefault(actor, new Behavior(List.of(), Map.of(), Set.of()));
+  }
+
+  /** Returns the value, an element's count, or null if the cell is absent. */
+  public @Nullable String getValue(Cell cell) {
+    return cells.get(cell);
+  }
+
+  /** Returns the value or count as a number, which is 0 for an absent cell. */
+  public Optional<BigDecimal> findNumber(Cell cell) {
+    return Tokens.parseNumber(cells.getOrDefault(cell, "0"));
+  }
+
+  /**
+   * Returns the words of the cell's name inside its key and of its content; none if it is absent.
+   */
+  public Set<String> collectWords(Cell cell) {
+    String value = cells.get(cell);
+    return value == null
+        ? Set.of()
+        : Tokens.collectWords(
+            Stream.of(
+                cell.resource().field(),
+                cell.path(),
+                Objects.requireNonNullElse(cell.element(), value)));
+  }
+
+  public Stream<Cell> streamCells() {
+    return cells.keySet().stream();
+  }
+
+  public boolean agreesOn(Cell cell, Observation other) {
+    return Objects.equals(cells.get(cell), other.cells.get(cell));
+  }
+
+  public List<Cell> listDifferences(Observation other) {
+    return Stream.concat(streamCells(), other.streamCells())
+        .distinct()
+        .filter(cell -> !agreesOn(cell, other))
+        .toList();
+  }
+
+  public Stream<StepAccess> streamAccesses() {
+    return accesses.stream();
+  }
+
+  public Stream<StepAccess> streamAccesses(int actor) {
+    return accesses.stream().filter(access -> access.getActor() == actor);
+  }
+
+  /** Streams the accesses to the key of {@code cell}. */
+  public Stream<StepAccess> streamAccesses(Cell cell) {
+    return accesses.stream().filter(access -> maskKey(access.getKey()).equals(cell.getKey()));
+  }
+
+  /** Streams the writes to the key of {@code cell}. */
+  public Stream<StepAccess> streamWrites(Cell cell) {
+    return streamAccesses(cell).filter(StepAccess::isWrite);
+  }
+
+  public boolean isWrittenBy(Cell cell, int actor) {
+    return streamWrites(cell).anyMatch(write -> write.getActor() == actor);
+  }
+
+  /**
+   * Streams the final entries that {@code cell} belongs to, which are several if its key is
+   * generated.
+   */
+  public Stream<StoreState.Entry> streamEntries(Cell cell) {
+    return run.finalState().entries().stream()
+        .filter(entry -> maskKey(entry.key()).equals(cell.getKey()));
+  }
+
+  public Resource maskKey(Resource key) {
+    return maskedKeys.getOrDefault(key, key);
+  }
+
+  private void addCells(Item item, Item masked, Settings settings) {
+    Resource key = masked.key();
+    maskedKeys.put(item.key(), key);
+    if (item.kind() != Cell.Kind.STATE || !key.equals(item.key())) {
+      countElement(createElementCell(masked, settings));
+      return;
+    }
+    Set<Leaf> seeded =
+        Set.copyOf(settings.seed.findValue(key).map(Leaf::listAll).orElse(List.of()));
+    for (int index = 0; index < item.leaves().size(); index++) {
+      Leaf original = item.leaves().get(index);
+      Leaf leaf = masked.leaves().get(index);
+      Cell cell =
+          new Cell(
+              Cell.Kind.STATE,
+              new Resource(key.store(), key.key(), leaf.field()),
+              leaf.path(),
+              null);
+      String value =
+          settings.unmaskedCells.contains(cell)
+                  || (leaf.equals(original) && seeded.contains(original))
+              ? original.value()
+              : settings.getRepresentative(cell, leaf.value());
+      if (leaf.element() || !leaf.getName().equals(original.getName())) {
+        countElement(new Cell(Cell.Kind.STATE, cell.resource(), cell.path(), value));
+      } else {
+        cells.put(cell, value);
+      }
+    }
+  }
+
+  private static Cell createElementCell(Item item, Settings settings) {
+    return new Cell(
+        item.kind(),
+        item.key(),
+        "",
+        settings.getRepresentative(
+            new Cell(item.kind(), item.key(), "", null),
+            "{" + Leaf.renderAll(item.leaves()) + "}"));
+  }
+
+  private void countElement(Cell cell) {
+    cells.merge(cell, "1", (count, one) -> Integer.toString(Integer.parseInt(count) + 1));
+  }
+
+  private Set<Behavior.Action> collectActions(int actor, Laboratory laboratory) {
+    return Stream.concat(
+            streamAccesses(actor)
+                .filter(StepAccess::isWrite)
+                .map(
+                    write ->
+                        createAction(
+                            write.step().event(), laboratory.getPattern(maskKey(write.getKey())))),
+            calls.stream()
+                .filter(call -> call.getActor() == actor)
+                .map(call -> createAction(call.getEvent(), "")))
+        .collect(Collectors.toSet());
+  }
+
+  private static Behavior.Action createAction(Event event, String pattern) {
+    return new Behavior.Action(event.site().frames(), pattern, event.task().detached());
+  }
+
+  private static List<Item> listItems(Run run, Settings settings) {
+    List<Item> items = new ArrayList<>();
+    for (StoreState.Entry entry : run.finalState().entries()) {
+      List<Leaf> leaves = new ArrayList<>(Leaf.listAll(entry.value()));
+      if (settings.accumulatedTtlKeys.contains(entry.key())) {
+        leaves.add(new Leaf("", "time to live in ms", Long.toString(entry.ttlMillis()), false));
+      }
+      items.add(new Item(Cell.Kind.STATE, entry.key(), leaves));
+    }
+    for (OutsideCall call :
+        OutsideCall.selectAccepted(OutsideCall.listAll(run, settings.declarations))) {
+      items.add(
+          new Item(
+              call.effect() == null ? Cell.Kind.CALL : Cell.Kind.EFFECT,
+              new Resource("", call.getAddress(), ""),
+              call.listArguments()));
+    }
+    return items;
+  }
+
+  private static List<Item> listResponses(Run run, int actor) {
+    List<Item> responses = new ArrayList<>();
+    for (RunStep step : run.steps()) {
+      if (step.actorIndex() == actor && step.execution() == RunStep.Execution.INJECTED) {
+        responses.add(
+            new Item(
+                Cell.Kind.CALL,
+                new Resource("", Integer.toString(responses.size()), ""),
+                Messages.listResults(step.event())));
+      }
+    }
+    return responses;
+  }
+}

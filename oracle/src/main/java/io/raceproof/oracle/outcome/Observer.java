@@ -1,0 +1,336 @@
+package io.raceproof.oracle.outcome;
+
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Laboratory;
+import io.raceproof.oracle.experiment.StateEdit;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes the runs of one trial. A value is noise if it changes when its run is repeated with
+ * other clocks, random values and sequence positions, and does not also depend on another actor.
+ * Not thread-safe.
+ */
+public final class Observer {
+  private static final BigDecimal SEQUENCE_SHIFT = BigDecimal.valueOf(1_111);
+
+  private final Trial trial;
+  private final Laboratory laboratory;
+  private final Observation.Settings rawSettings;
+  private final Map<Experiment, Optional<Observation>> rawObservations = new HashMap<>();
+  private final Map<Experiment, Optional<Observation>> maskedObservations = new HashMap<>();
+  private final MaskedValues maskedValues = new MaskedValues();
+  private @Nullable Set<Cell> unmaskedCells;
+  private @Nullable Map<Cell, StateEdit> counterShifts;
+
+  public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
+    this.trial = trial;
+    this.laboratory = laboratory;
+    rawSettings =
+        new Observation.Settings(
+            declarations,
+            laboratory,
+            Set.of(),
+            findAccumulatedTtlKeys(trial, laboratory),
+            trial.seed(),
+            null);
+  }
+
+  public Observation observeSeed() {
+    Run run = new Run(List.of(), List.of(), trial.seed());
+    return new Observation(Subject.SEED, run, run, rawSettings);
+  }
+
+  /** Observes a run with nothing masked, which needs no repetition. */
+  public Optional<Observation> observeRaw(Experiment experiment) {
+    return rawObservations.computeIfAbsent(
+        experiment,
+        unused ->
+            laboratory
+                .runExperiment(experiment)
+                .map(run -> new Observation(experiment.subject(), run, run, rawSettings)));
+  }
+
+  public Observation observeRaw(Subject subject) {
+    return observeRaw(Experiment.of(subject)).orElseThrow();
+  }
+
+  public Optional<Observation> observeMasked(Experiment experiment) {
+    return maskedObservations.computeIfAbsent(
+        experiment,
+        unused -> laboratory.runExperiment(experiment).map(run -> maskRun(experiment, run)));
+  }
+
+  public Observation observeMasked(Subject subject) {
+    return observeMasked(Experiment.of(subject)).orElseThrow();
+  }
+
+  private Observation maskRun(Experiment experiment, Run run) {
+    if (unmaskedCells == null) {
+      unmaskedCells = new HashSet<>(getCounterShifts().keySet());
+      for (List<Integer> order : trial.listFullOrders()) {
+        unmaskedCells.addAll(findDependentCells(new Subject.Serial(order)));
+      }
+    }
+    Set<Cell> unmasked = new HashSet<>(unmaskedCells);
+    if (experiment.subject() instanceof Subject.Suspect) {
+      unmasked.addAll(findDependentCells(experiment.subject()));
+    }
+    return new Observation(
+        experiment.subject(),
+        run,
+        findRepetition(experiment, run),
+        rawSettings.withMasks(unmasked, maskedValues));
+  }
+
+  /** Whether {@code cell} is a counter from which the actors draw ids. */
+  public boolean isSequence(Cell cell) {
+    return getCounterShifts().containsKey(cell);
+  }
+
+  /**
+   * Whether the value that {@code subject} leaves in {@code cell} changes with the clocks alone.
+   */
+  public boolean dependsOnClock(Subject subject, Cell cell) {
+    return observeRaw(Experiment.of(subject).withPerturbation(Perturbation.CLOCKS))
+        .filter(run -> run.agreesOn(cell, observeRaw(subject)))
+        .isEmpty();
+  }
+
+  /**
+   * A repetition that takes another path, as with random sampling, would pass data off as noise.
+   */
+  private Run findRepetition(Experiment experiment, Run run) {
+    for (Perturbation perturbation :
+        List.of(Perturbation.ALL, Perturbation.CLOCKS, Perturbation.NONE)) {
+      Optional<Run> repetition =
+          laboratory
+              .runExperiment(shiftSequences(experiment).withPerturbation(perturbation))
+              .filter(other -> haveSameWrites(run, other));
+      if (repetition.isPresent()) {
+        return repetition.get();
+      }
+    }
+    return run;
+  }
+
+  private Experiment shiftSequences(Experiment experiment) {
+    return experiment
+        .withShiftedSequences()
+        .withSeedEdits(List.copyOf(getCounterShifts().values()));
+  }
+
+  private Map<Cell, StateEdit> getCounterShifts() {
+    if (counterShifts == null) {
+      counterShifts = findCounterShifts();
+    }
+    return counterShifts;
+  }
+
+  /**
+   * A counter is a sequence if its results go to records that no other actor overwrites, and its
+   * position decides no path.
+   */
+  private Map<Cell, StateEdit> findCounterShifts() {
+    Map<Cell, StateEdit> shifts = new LinkedHashMap<>();
+    // Several sequences may be fields of one key, so each edit builds on the earlier ones.
+    List<StoreState.Entry> entries = new ArrayList<>(trial.seed().entries());
+    for (List<Integer> order : trial.listFullOrders()) {
+      Observation serial = observeRaw(new Subject.Serial(order));
+      for (Cell counter :
+          serial
+              .streamCells()
+              .filter(cell -> !shifts.containsKey(cell) && mayBeSequence(cell, serial))
+              .toList()) {
+        serial
+            .findNumber(counter)
+            .flatMap(
+                position ->
+                    CellEditor.writeField(
+                        new StoreState(entries),
+                        serial,
+                        counter,
+                        position.add(SEQUENCE_SHIFT).toPlainString()))
+            .filter(
+                edit ->
+                    observeRaw(Experiment.of(serial.getSubject()).withSeedEdits(List.of(edit)))
+                        .filter(
+                            shifted ->
+                                haveSameWrites(serial.getRun(), shifted.getRun())
+                                    && shifted.listDifferences(serial).size() > 1)
+                        .isPresent())
+            .ifPresent(
+                edit -> {
+                  shifts.put(counter, edit);
+                  entries.add(
+                      0, new StoreState.Entry(edit.key(), Objects.requireNonNull(edit.value())));
+                });
+      }
+    }
+    return shifts;
+  }
+
+  private static boolean mayBeSequence(Cell counter, Observation serial) {
+    List<StepAccess> draws =
+        serial
+            .streamAccesses(counter)
+            .filter(access -> access.access().resource().overlaps(counter.resource()))
+            .toList();
+    return counter.element() == null
+        && draws.stream().allMatch(draw -> draw.access().isUnitIncrement())
+        && draws.stream()
+            .anyMatch(
+                draw -> {
+                  Predicate<String> hasId =
+                      Pattern.compile(
+                              "\\b[A-Za-z_]*0*"
+                                  + draw.access().after().number()
+                                  + "(?![0-9A-Za-z])")
+                          .asPredicate();
+                  List<Cell> uses =
+                      serial
+                          .streamCells()
+                          .filter(
+                              cell ->
+                                  !cell.equals(counter)
+                                      && (!cell.isState()
+                                          || serial
+                                              .streamWrites(cell)
+                                              .anyMatch(
+                                                  write ->
+                                                      write.index() > draw.index()
+                                                          && write.getType()
+                                                              != AccessType.INCREMENT)))
+                          .filter(
+                              cell ->
+                                  hasId.test(cell.getKey().key() + " " + serial.collectWords(cell)))
+                          .toList();
+                  return uses.stream()
+                          .anyMatch(
+                              cell ->
+                                  cell.element() == null
+                                      && serial
+                                          .streamWrites(cell)
+                                          .filter(
+                                              write ->
+                                                  write
+                                                      .access()
+                                                      .resource()
+                                                      .overlaps(cell.resource()))
+                                          .allMatch(write -> write.getActor() == draw.getActor()))
+                      || (draw.equals(draws.get(draws.size() - 1))
+                          && !uses.isEmpty()
+                          && uses.stream().allMatch(cell -> cell.element() != null));
+                });
+  }
+
+  /**
+   * Finds the cells such as an extended expiry date: with the same clock and random values, an
+   * actor writes another value after another actor than alone.
+   */
+  private List<Cell> findDependentCells(Subject subject) {
+    Experiment experiment = Experiment.of(subject);
+    Observation raw = observeRaw(subject);
+    List<Integer> actors = trial.listActors();
+    List<Observation> solos =
+        actors.stream().map(actor -> observeRaw(new Subject.Serial(List.of(actor)))).toList();
+    if (actors.stream()
+        .anyMatch(
+            actor ->
+                !listConsumedValues(solos.get(actor), actor)
+                    .containsAll(listConsumedValues(raw, actor)))) {
+      return List.of();
+    }
+    Observation masked =
+        new Observation(
+            subject, raw.getRun(), findRepetition(experiment, raw.getRun()), rawSettings);
+    return masked
+        .streamCells()
+        .filter(cell -> cell.element() == null && !masked.agreesOn(cell, raw))
+        .filter(cell -> actors.stream().filter(actor -> raw.isWrittenBy(cell, actor)).count() > 1)
+        .filter(
+            cell ->
+                raw.collectWords(cell).stream()
+                    .anyMatch(
+                        word ->
+                            !masked.collectWords(cell).contains(word)
+                                && solos.stream()
+                                    .noneMatch(solo -> solo.collectWords(cell).contains(word))))
+        .filter(
+            cell ->
+                observeRaw(shiftSequences(experiment))
+                    .filter(repeated -> repeated.agreesOn(cell, raw))
+                    .isPresent())
+        .toList();
+  }
+
+  private static List<ConsumedValue> listConsumedValues(Observation observation, int actor) {
+    return observation.getBehavior(actor).steps().stream()
+        .map(RunStep::event)
+        .filter(event -> event.kind() == EventKind.VALUES)
+        .flatMap(event -> ConsumedValue.decodeAll(event.operation().request()).stream())
+        .toList();
+  }
+
+  private static boolean haveSameWrites(Run run, Run other) {
+    return listWriteKeys(run).equals(listWriteKeys(other));
+  }
+
+  private static List<String> listWriteKeys(Run run) {
+    return StepAccess.listAll(run).stream()
+        .filter(StepAccess::isWrite)
+        .map(write -> write.step().stepKey())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * A time to live is part of an outcome only if every serial order leaves more than any actor
+   * alone.
+   */
+  private static Set<Resource> findAccumulatedTtlKeys(Trial trial, Laboratory laboratory) {
+    Map<Resource, Long> longestAlone = new HashMap<>();
+    Map<Resource, Long> shortestTogether = new HashMap<>();
+    for (List<Integer> order : trial.serialOrders()) {
+      for (StoreState.Entry entry :
+          laboratory
+              .runExperiment(Experiment.of(new Subject.Serial(order)))
+              .orElseThrow()
+              .finalState()
+              .entries()) {
+        if (order.size() > 1) {
+          shortestTogether.merge(entry.key(), entry.ttlMillis(), Math::min);
+        } else if (entry.expiring()) {
+          longestAlone.merge(entry.key(), entry.ttlMillis(), Math::max);
+        }
+      }
+    }
+    longestAlone
+        .entrySet()
+        .removeIf(alone -> shortestTogether.getOrDefault(alone.getKey(), 0L) <= alone.getValue());
+    return longestAlone.keySet();
+  }
+}

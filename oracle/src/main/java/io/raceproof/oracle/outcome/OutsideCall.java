@@ -1,0 +1,118 @@
+package io.raceproof.oracle.outcome;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that left the sandbox and may have changed something there.
+ *
+ * @param index the index of {@code step} in its run
+ * @param effect the declaration, if the call is a declared effect
+ */
+public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) {
+  /**
+   * Lists the run's stubbed calls, except declared queries and undeclared calls with a safe method.
+   */
+  public static List<OutsideCall> listAll(Run run, Declarations declarations) {
+    List<OutsideCall> calls = new ArrayList<>();
+    for (int index = 0; index < run.steps().size(); index++) {
+      RunStep step = run.steps().get(index);
+      if (step.event().kind() != EventKind.CALL || step.execution() == RunStep.Execution.LIVE) {
+        continue;
+      }
+      Optional<Dependency> dependency =
+          Messages.decodeRequest(step.event())
+              .flatMap(
+                  request ->
+                      declarations.findDependency(
+                          request.method(), step.event().operation().target() + request.getPath()));
+      Dependency.Kind kind = dependency.map(Dependency::kind).orElse(Dependency.Kind.OPAQUE);
+      if (kind == Dependency.Kind.EFFECT) {
+        calls.add(new OutsideCall(index, step, dependency.orElseThrow()));
+      } else if (kind == Dependency.Kind.OPAQUE && !Messages.hasSafeMethod(step.event())) {
+        calls.add(new OutsideCall(index, step, null));
+      }
+    }
+    return calls;
+  }
+
+  /** Selects the calls that were accepted, counting those with equal idempotency keys once. */
+  public static List<OutsideCall> selectAccepted(List<OutsideCall> calls) {
+    Set<String> idempotencyKeys = new HashSet<>();
+    List<OutsideCall> accepted = new ArrayList<>();
+    for (OutsideCall call : calls) {
+      if (Messages.decodeResponse(call.getEvent())
+              .filter(response -> response.status() / 100 == 2)
+              .isPresent()
+          && call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true)) {
+        accepted.add(call);
+      }
+    }
+    return accepted;
+  }
+
+  public Event getEvent() {
+    return step.event();
+  }
+
+  public int getActor() {
+    return step.actorIndex();
+  }
+
+  public RecordedRequest getRequest() {
+    return Messages.decodeRequest(step.event()).orElseThrow();
+  }
+
+  /** Returns the method and {@code host:port/path}. */
+  public String getAddress() {
+    RecordedRequest request = getRequest();
+    return request.method() + " " + step.event().operation().target() + request.getPath();
+  }
+
+  /** Lists the query and body, without the idempotency key. */
+  public List<Leaf> listArguments() {
+    return Messages.listArguments(step.event()).stream()
+        .filter(leaf -> !isIdempotencyField(leaf))
+        .toList();
+  }
+
+  public Set<String> collectArgumentWords() {
+    return Tokens.collectWords(
+        Stream.concat(
+            Stream.of(getRequest().getPath()), listArguments().stream().map(Leaf::value)));
+  }
+
+  /** Returns the key, qualified by the address. */
+  public Optional<String> findIdempotencyKey() {
+    Optional<String> key =
+        getKeyLocation().location() == Dependency.IdempotencyKey.Location.HEADER
+            ? HttpHeader.findValue(getRequest().headers(), getKeyLocation().name())
+            : Messages.listArguments(step.event()).stream()
+                .filter(this::isIdempotencyField)
+                .map(Leaf::value)
+                .findFirst();
+    return key.filter(value -> !value.isEmpty()).map(value -> getAddress() + " " + value);
+  }
+
+  private boolean isIdempotencyField(Leaf leaf) {
+    return getKeyLocation().location() == Dependency.IdempotencyKey.Location.FIELD
+        && ("." + leaf.path()).endsWith("." + getKeyLocation().name());
+  }
+
+  private Dependency.IdempotencyKey getKeyLocation() {
+    return effect == null ? Dependency.IdempotencyKey.DEFAULT : effect.idempotencyKey();
+  }
+}

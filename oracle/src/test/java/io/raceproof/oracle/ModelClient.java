@@ -1,0 +1,346 @@
+package io.raceproof.oracle;
+
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.TaskState;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.RunStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs one model request a command at a time, without threads: each step reruns the handler on the
+ * replies so far and suspends it before its second new command.
+ */
+final class ModelClient {
+  private static final long CLOCK_MILLIS = 1_800_000_000_000L;
+
+  private final int actor;
+  private final int requestIndex;
+  private final ModelScenario.Request request;
+  private final ModelStore store;
+  private final List<RunStep> steps;
+  private final Perturbation perturbation;
+  private final List<String> replies = new ArrayList<>();
+  private int replyIndex;
+  private int replyLimit;
+  private boolean finished;
+
+  ModelClient(
+      int actor,
+      int requestIndex,
+      ModelScenario.Request request,
+      ModelStore store,
+      List<RunStep> steps,
+      Perturbation perturbation) {
+    this.perturbation = perturbation;
+    this.requestIndex = requestIndex;
+    this.actor = actor;
+    this.request = request;
+    this.store = store;
+    this.steps = steps;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  void runStep() {
+    replyIndex = 0;
+    replyLimit = replies.size() + 1;
+    try {
+      String body = request.handler().apply(this);
+      addStep(
+          EventKind.ENTRY,
+          createExchange(
+              ":80",
+              request.uri(),
+              List.of(new HttpHeader("x-request-id", getRequestId())),
+              "",
+              body),
+          List.of(),
+          RunStep.Execution.INJECTED);
+      finished = true;
+    } catch (Suspension expected) {
+      // The next step reruns the handler.
+    }
+  }
+
+  /** Returns a time that differs between actors and between attempts. */
+  long readClock() {
+    return CLOCK_MILLIS
+        + requestIndex * 100L
+        + replyIndex
+        + (perturbation == Perturbation.NONE ? 0 : 1111);
+  }
+
+  /** Returns a generator whose output differs between actors, and in a perturbed run. */
+  SplittableRandom createRandom() {
+    return new SplittableRandom(2L * requestIndex + (perturbation == Perturbation.ALL ? 1 : 0));
+  }
+
+  String getRequestId() {
+    return "req-70" + requestIndex;
+  }
+
+  long measureMillis() {
+    return Long.parseLong(
+        replayOrRun(
+            () -> {
+              ConsumedValue reading = new ConsumedValue(ConsumedValue.Source.MONOTONIC_NANOS, 1, 0);
+              addStep(
+                  EventKind.VALUES,
+                  new Operation(
+                      Protocol.RUNTIME,
+                      "",
+                      ConsumedValue.encodeAll(List.of(reading, reading)),
+                      Bytes.EMPTY,
+                      Completion.REPLIED),
+                  List.of(),
+                  RunStep.Execution.LIVE);
+              return Integer.toString(
+                  (perturbation == Perturbation.NONE ? 10 : 12) + 8 * requestIndex);
+            }));
+  }
+
+  String get(String name) {
+    return execute(name, "GET", () -> new Result(AccessType.READ, store.getValue(name)));
+  }
+
+  String getByScript(String name) {
+    return execute(name, "EVAL", () -> new Result(AccessType.UPDATE, store.getValue(name)));
+  }
+
+  long getNumber(String name) {
+    return parseNumber(get(name));
+  }
+
+  void set(String name, Object value) {
+    execute(name, "SET " + value, () -> write(name, value, AccessType.WRITE, "OK"));
+  }
+
+  void delete(String name) {
+    execute(name, "DEL", () -> write(name, null, AccessType.DELETE, "OK"));
+  }
+
+  String getAndDelete(String name) {
+    return execute(
+        name, "GETDEL", () -> write(name, null, AccessType.UPDATE, store.getValue(name)));
+  }
+
+  long increment(String name, long amount) {
+    return parseNumber(
+        execute(
+            name,
+            "INCRBY " + amount,
+            () -> {
+              long sum = parseNumber(store.getValue(name)) + amount;
+              return write(name, sum, AccessType.INCREMENT, Long.toString(sum));
+            }));
+  }
+
+  boolean compareAndSet(String name, Object expected, Object value) {
+    return "1"
+        .equals(
+            execute(
+                name,
+                "CAS " + expected + " " + value,
+                () ->
+                    Objects.equals(store.getValue(name), Objects.toString(expected, null))
+                        ? write(name, value, AccessType.CLAIM, "1")
+                        : new Result(AccessType.FAILED_CLAIM, "0")));
+  }
+
+  /** Applies {@code script} atomically and opaquely; returns whether it changed the value. */
+  boolean evaluate(String name, String argument, Function<String, String> script) {
+    return "1"
+        .equals(
+            execute(
+                name,
+                "EVAL " + argument,
+                () -> {
+                  String updated = script.apply(store.getValue(name));
+                  return write(
+                      name,
+                      updated,
+                      AccessType.UPDATE,
+                      Objects.equals(updated, store.getValue(name)) ? "0" : "1");
+                }));
+  }
+
+  void append(String key, String value) {
+    execute(
+        key,
+        "RPUSH " + value,
+        () -> {
+          store.appendValue(key, value);
+          return new Result(AccessType.APPEND, "OK");
+        });
+  }
+
+  /** Calls the third party, which accepts. */
+  void post(String path, String body, String idempotencyKey) {
+    replayOrRun(
+        () -> {
+          addStep(
+              EventKind.CALL,
+              createExchange(
+                  "gateway:443",
+                  path,
+                  List.of(new HttpHeader("idempotency-key", idempotencyKey)),
+                  body,
+                  "accepted"),
+              List.of(),
+              RunStep.Execution.BORROWED);
+          return "";
+        });
+  }
+
+  private Result write(String name, Object value, AccessType type, String reply) {
+    store.putValue(name, Objects.toString(value, null));
+    return new Result(type, reply);
+  }
+
+  private String execute(String name, String command, Supplier<Result> action) {
+    return replayOrRun(
+        () -> {
+          ValueSummary before = summarizeValue(name);
+          Result result = action.get();
+          Resource resource = ModelStore.toResource(name);
+          addStep(
+              EventKind.COMMAND,
+              new Operation(
+                  Protocol.REDIS,
+                  resource.store(),
+                  Bytes.ofUtf8(name + " " + command),
+                  Bytes.ofUtf8(String.valueOf(result.reply)),
+                  Completion.REPLIED),
+              List.of(
+                  new Access(
+                      resource,
+                      result.type,
+                      before,
+                      command.startsWith("EVAL") ? ValueSummary.UNKNOWN : summarizeValue(name))),
+              RunStep.Execution.LIVE);
+          return result.reply;
+        });
+  }
+
+  private String replayOrRun(Supplier<String> operation) {
+    if (replyIndex == replyLimit) {
+      throw new Suspension();
+    }
+    if (replyIndex == replies.size()) {
+      replies.add(operation.get());
+    }
+    return replies.get(replyIndex++);
+  }
+
+  private void addStep(
+      EventKind kind, Operation operation, List<Access> accesses, RunStep.Execution execution) {
+    List<CodeFrame> frames =
+        StackWalker.getInstance()
+            .walk(
+                stack ->
+                    stack
+                        .filter(frame -> frame.getClassName().endsWith("Scenarios"))
+                        .map(
+                            frame ->
+                                new CodeFrame(
+                                    frame.getClassName(),
+                                    frame.getMethodName(),
+                                    frame.getFileName(),
+                                    frame.getLineNumber() * 1000 + frame.getByteCodeIndex()))
+                        .toList());
+    long micros = CLOCK_MILLIS * 1000;
+    Event event =
+        new Event(
+            kind,
+            new Origin(1, "shop", "shop-0", ""),
+            Site.of("shop", "POST " + request.uri().replaceFirst("\\?.*", ""), frames),
+            new Position(
+                requestIndex + 1L,
+                Label.of(kind == EventKind.ENTRY ? 0 : replyIndex + 1),
+                micros,
+                micros,
+                micros),
+            new TaskState(0, false, 0, 0),
+            operation,
+            accesses,
+            List.of());
+    steps.add(
+        new RunStep(
+            actor,
+            actor
+                + " "
+                + frames
+                + " "
+                + steps.stream()
+                    .filter(
+                        step ->
+                            step.actorIndex() == actor && step.event().site().equals(event.site()))
+                    .count(),
+            event,
+            execution));
+  }
+
+  private ValueSummary summarizeValue(String name) {
+    String value = store.getValue(name);
+    return value == null ? ValueSummary.ABSENT : ValueSummary.of(Bytes.ofUtf8(value));
+  }
+
+  private static Operation createExchange(
+      String target,
+      String uri,
+      List<HttpHeader> headers,
+      String requestBody,
+      String responseBody) {
+    return new Operation(
+        Protocol.HTTP,
+        target,
+        new RecordedRequest(
+                uri.startsWith(ModelScenario.PAGE_PREFIX) ? "GET" : "POST",
+                uri,
+                headers,
+                HttpBody.of(Bytes.ofUtf8(requestBody)))
+            .encode(),
+        new RecordedResponse(200, List.of(), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
+        Completion.REPLIED);
+  }
+
+  private static long parseNumber(String text) {
+    return text == null ? 0 : Long.parseLong(text);
+  }
+
+  private record Result(AccessType type, String reply) {}
+
+  private static final class Suspension extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Suspension() {
+      super(null, null, false, false);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.raceproof.oracle;
+
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Laboratory;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.experiment.Reader;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Performs experiments on model requests. A request's trace id is its index plus 1. */
+final class ModelLaboratory implements Laboratory {
+  private final Map<String, String> seed;
+  private final List<ModelScenario.Request> requests;
+  private final List<Integer> actors;
+  private final boolean withPages;
+  private final List<List<Integer>> interleavings = new ArrayList<>();
+  private final Map<Resource, List<Reader>> readers = new HashMap<>();
+
+  ModelLaboratory(
+      Map<String, String> seed, List<ModelScenario.Request> requests, boolean withPages) {
+    this.seed = seed;
+    this.requests = new ArrayList<>(requests);
+    this.withPages = withPages;
+    actors = IntStream.range(0, requests.size()).boxed().toList();
+  }
+
+  Trial createTrial(boolean ordered) {
+    return new Trial(
+        createStore().takeSnapshot(),
+        streamOrders(List.of()).skip(1).toList(),
+        ordered ? actors : List.of(),
+        ModelStore.toResource("contested"));
+  }
+
+  List<Subject.Suspect> listInterleavings(List<Integer> firstSteps) {
+    interleavings.add(firstSteps);
+    for (int index = 0; index < interleavings.size(); index++) {
+      runActors(createStore(), actors, interleavings.get(index), Perturbation.NONE, interleavings);
+    }
+    return IntStream.range(0, interleavings.size()).mapToObj(Subject.Suspect::new).toList();
+  }
+
+  @Override
+  public Optional<Run> runExperiment(Experiment experiment) {
+    ModelStore store = createStore();
+    experiment.seedEdits().forEach(store::applyEdit);
+    List<Integer> order = actors;
+    List<Integer> prefix = List.of();
+    if (experiment.subject() instanceof Subject.Serial serial) {
+      order = serial.actorOrder();
+    } else if (experiment.subject() instanceof Subject.Suspect suspect) {
+      prefix = interleavings.get(suspect.index());
+    } else if (experiment.subject() instanceof Subject.Counterfactual counterfactual) {
+      order =
+          actors.stream()
+              .sorted(Comparator.comparing(actor -> actor == counterfactual.actor()))
+              .toList();
+      prefix =
+          runExperiment(Experiment.of(counterfactual.suspect())).orElseThrow().steps().stream()
+              .limit(counterfactual.stepIndex())
+              .filter(step -> step.event().kind() != EventKind.ENTRY)
+              .map(RunStep::actorIndex)
+              .toList();
+    }
+    Run run = runActors(store, order, prefix, experiment.perturbation(), new ArrayList<>());
+    experiment.finalEdits().forEach(store::applyEdit);
+    for (Probe probe : experiment.probes()) {
+      run = runProbe(store, probe, experiment.perturbation());
+    }
+    return Optional.of(run);
+  }
+
+  @Override
+  public List<Reader> findReaders(Resource key) {
+    return !withPages
+        ? List.of()
+        : readers.computeIfAbsent(
+            key,
+            unused -> {
+              requests.add(
+                  new ModelScenario.Request(
+                      ModelScenario.PAGE_PREFIX + "/" + requests.size(),
+                      client -> String.valueOf(client.get(key.key()))));
+              Run example =
+                  runProbe(createStore(), new Probe(requests.size(), Map.of()), Perturbation.NONE);
+              return List.of(
+                  new Reader(
+                      new Trace(
+                          requests.size(), example.steps().stream().map(RunStep::event).toList()),
+                      null));
+            });
+  }
+
+  @Override
+  public List<String> findPathParameters() {
+    return List.of();
+  }
+
+  @Override
+  public String getPattern(Resource key) {
+    return KeyPattern.inferPattern(key.key());
+  }
+
+  private ModelStore createStore() {
+    ModelStore store = new ModelStore();
+    seed.forEach(
+        (key, value) -> {
+          if (key.endsWith("[]")) {
+            store.appendValue(key.replace("[]", ""), value);
+          } else {
+            store.putValue(key, value);
+          }
+        });
+    return store;
+  }
+
+  private Run runProbe(ModelStore store, Probe probe, Perturbation perturbation) {
+    List<RunStep> steps = new ArrayList<>();
+    int requestIndex = (int) probe.traceId() - 1;
+    ModelClient client =
+        new ModelClient(0, requestIndex, requests.get(requestIndex), store, steps, perturbation);
+    while (!client.isFinished()) {
+      client.runStep();
+    }
+    return new Run(List.of(0), steps, store.takeSnapshot());
+  }
+
+  /**
+   * Follows {@code prefix}, then runs serially, adding each choice not taken to {@code
+   * alternatives}.
+   */
+  private Run runActors(
+      ModelStore store,
+      List<Integer> order,
+      List<Integer> prefix,
+      Perturbation perturbation,
+      List<List<Integer>> alternatives) {
+    List<RunStep> steps = new ArrayList<>();
+    List<ModelClient> clients =
+        actors.stream()
+            .map(
+                actor ->
+                    new ModelClient(actor, actor, requests.get(actor), store, steps, perturbation))
+            .toList();
+    List<Integer> schedule = new ArrayList<>(prefix);
+    prefix.forEach(actor -> clients.get(actor).runStep());
+    while (true) {
+      List<Integer> runnable =
+          order.stream().filter(actor -> !clients.get(actor).isFinished()).toList();
+      if (runnable.isEmpty()) {
+        return new Run(order, steps, store.takeSnapshot());
+      }
+      runnable.stream().skip(1).forEach(actor -> alternatives.add(appendActor(schedule, actor)));
+      schedule.add(runnable.get(0));
+      clients.get(runnable.get(0)).runStep();
+    }
+  }
+
+  private Stream<List<Integer>> streamOrders(List<Integer> prefix) {
+    return Stream.concat(
+        Stream.of(prefix),
+        actors.stream()
+            .filter(actor -> !prefix.contains(actor))
+            .flatMap(actor -> streamOrders(appendActor(prefix, actor))));
+  }
+
+  private static List<Integer> appendActor(List<Integer> order, int actor) {
+    return Stream.concat(order.stream(), Stream.of(actor)).toList();
+  }
+}

@@ -1,0 +1,82 @@
+package io.raceproof.oracle;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Laboratory;
+import io.raceproof.oracle.experiment.Reader;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.TrialRecord;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.run.Run;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Answers the oracle from a {@link TrialRecord}. An experiment that was not recorded fails. */
+final class RecordedLaboratory implements Laboratory {
+  private static final List<Class<?>> PRECEDENCE =
+      List.of(
+          Judgment.Harmful.class,
+          Judgment.Undecided.class,
+          Judgment.Benign.class,
+          Judgment.Harmless.class);
+
+  private final TrialRecord record;
+  private final Map<Experiment, Run> runs = new LinkedHashMap<>();
+  private final Map<Resource, TrialRecord.KeyFacts> keys = new HashMap<>();
+
+  RecordedLaboratory(TrialRecord record) {
+    this.record = record;
+    record.results().forEach(result -> runs.put(result.experiment(), result.run()));
+    record.keys().forEach(facts -> keys.put(facts.key(), facts));
+  }
+
+  static TrialRecord readRecord(Path file) throws IOException {
+    try (InputStream input = new ZstdInputStream(Files.newInputStream(file))) {
+      return Json.decodeValue(input.readAllBytes(), TrialRecord.class);
+    }
+  }
+
+  /** Returns the strongest judgment of the recorded suspect runs. */
+  Judgment judgeTrial() {
+    HarmOracle oracle = new HarmOracle(record.trial(), record.declarations(), this);
+    return runs.keySet().stream()
+        .map(Experiment::subject)
+        .distinct()
+        .filter(Subject.Suspect.class::isInstance)
+        .map(subject -> oracle.judgeRun((Subject.Suspect) subject))
+        .min(Comparator.comparingInt(judgment -> PRECEDENCE.indexOf(judgment.getClass())))
+        .orElseThrow();
+  }
+
+  @Override
+  public Optional<Run> runExperiment(Experiment experiment) {
+    return Optional.ofNullable(runs.get(experiment));
+  }
+
+  @Override
+  public List<Reader> findReaders(Resource key) {
+    return Optional.ofNullable(keys.get(key)).map(TrialRecord.KeyFacts::readers).orElse(List.of());
+  }
+
+  @Override
+  public List<String> findPathParameters() {
+    return record.pathParameters();
+  }
+
+  @Override
+  public String getPattern(Resource key) {
+    return Optional.ofNullable(keys.get(key))
+        .map(TrialRecord.KeyFacts::pattern)
+        .orElseGet(() -> KeyPattern.inferPattern(key.key()));
+  }
+}

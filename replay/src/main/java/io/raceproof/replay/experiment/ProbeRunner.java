@@ -1,0 +1,175 @@
+package io.raceproof.replay.experiment;
+
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.replay.plan.Planner;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.Scheduler;
+import io.raceproof.stores.api.StoreDrivers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Starts a recorded request, delivery or job on the state that the stores hold. Not thread-safe.
+ */
+final class ProbeRunner {
+  private final RunContext context;
+  private final Map<Long, Trace> readerTraces = new LinkedHashMap<>();
+  private final Map<Long, StoreState> readerSeeds = new HashMap<>();
+  private final Set<Origin> origins;
+
+  ProbeRunner(RunContext context) {
+    this.context = context;
+    origins =
+        new LinkedHashSet<>(
+            context.plan().liveSet().getOrigins().stream()
+                .sorted(Comparator.comparingLong(Origin::emitterId))
+                .toList());
+  }
+
+  void addReaders(List<Trace> traces) {
+    traces.forEach(trace -> readerTraces.put(trace.traceId(), trace));
+  }
+
+  /**
+   * Learns what a reader's example read in production. It resets the stores, so it must precede the
+   * run that the probe continues.
+   */
+  void prepareProbe(Probe probe) throws IOException {
+    Trace trace = readerTraces.get(probe.traceId());
+    if (trace != null && !readerSeeds.containsKey(probe.traceId())) {
+      context.stores().deriveSeed(List.of(trace), event -> true).resetStores();
+      readerSeeds.put(probe.traceId(), context.stores().snapshotState());
+    }
+  }
+
+  /**
+   * {@code changedKeys} are the keys that the actors write. Code that uses their patterns runs
+   * live, and no value of those patterns is added.
+   */
+  Run runProbe(Probe probe, Set<Resource> changedKeys, Perturbation perturbation)
+      throws IOException {
+    Substitution substitution = new Substitution(probe.substitutions());
+    Set<String> patterns =
+        changedKeys.stream().map(StoreDrivers::getPattern).collect(Collectors.toSet());
+    StoreState example = readerSeeds.get(probe.traceId());
+    if (example != null) {
+      StoreState state = context.stores().snapshotState();
+      for (StoreState.Entry entry :
+          example.entries().stream().map(substitution::applyTo).toList()) {
+        if (!patterns.contains(StoreDrivers.getPattern(entry.key()))
+            && state.findValue(entry.key()).isEmpty()) {
+          context.stores().replaceEntry(entry);
+        }
+      }
+    }
+    ReplayPlan plan = planProbe(probe, changedKeys);
+    return Scheduler.executeSchedule(
+            context.withPlan(plan).withSeed(new PreparedSeed(context.seed(), () -> {})),
+            Schedule.ofReference(List.of(0)).withPerturbation(perturbation),
+            false)
+        .run();
+  }
+
+  /** Starts the processes that {@code probe} needs, which may write to the stores. */
+  void startProcesses(Probe probe, Set<Resource> changedKeys) {
+    Set<Origin> required = new LinkedHashSet<>(origins);
+    if (required.addAll(planProbe(probe, changedKeys).liveSet().getOrigins())) {
+      try {
+        context.testbed().startProcesses(required);
+      } catch (SandboxException e) {
+        context.testbed().startProcesses(origins);
+        throw e;
+      }
+      origins.addAll(required);
+    }
+  }
+
+  Optional<Duration> findJobPeriod(Event job) {
+    if (!context.testbed().canStartService(job.origin().service())) {
+      return Optional.empty();
+    }
+    startProcesses(new Probe(job.position().traceId(), Map.of()), Set.of());
+    return context.testbed().findJobPeriod(moveToRunningProcess(job));
+  }
+
+  private ReplayPlan planProbe(Probe probe, Set<Resource> changedKeys) {
+    Set<String> patterns =
+        Stream.concat(
+                changedKeys.stream().map(StoreDrivers::getPattern),
+                changedKeys.stream().map(Resource::key))
+            .collect(Collectors.toSet());
+    Substitution substitution = new Substitution(probe.substitutions());
+    boolean reader = readerTraces.containsKey(probe.traceId());
+    List<Trace> traces =
+        Stream.concat(
+                readerTraces.values().stream(), context.plan().recording().listTraces().stream())
+            .map(
+                trace ->
+                    new Trace(
+                        trace.traceId(),
+                        trace.events().stream()
+                            .map(this::moveToRunningProcess)
+                            .map(
+                                event ->
+                                    event
+                                            .getId()
+                                            .equals(new EventId(probe.traceId(), StepPath.of(0)))
+                                        ? substitution.applyTo(event)
+                                        : event)
+                            .toList()))
+            .toList();
+    return Planner.planProbe(
+        context.plan(),
+        traces,
+        probe.traceId(),
+        context.testbed()::canStartService,
+        event ->
+            (!reader && context.plan().liveSet().contains(event))
+                || event.accesses().stream()
+                    .anyMatch(
+                        access ->
+                            patterns.contains(
+                                StoreDrivers.getPattern(substitution.applyTo(access.resource())))));
+  }
+
+  private Event moveToRunningProcess(Event event) {
+    Origin origin =
+        origins.contains(event.origin())
+            ? event.origin()
+            : origins.stream()
+                .filter(running -> running.service().equals(event.origin().service()))
+                .findFirst()
+                .orElse(event.origin());
+    return new Event(
+        event.kind(),
+        origin,
+        event.site(),
+        event.position(),
+        event.task(),
+        event.operation(),
+        event.accesses(),
+        event.messages());
+  }
+}

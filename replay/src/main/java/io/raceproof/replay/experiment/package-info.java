@@ -1,0 +1,2 @@
+/** Performs the oracle's experiments in the sandbox. */
+package io.raceproof.replay.experiment;

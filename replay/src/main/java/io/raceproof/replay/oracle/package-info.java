@@ -1,2 +1,0 @@
-/** Harm rules. */
-package io.raceproof.replay.oracle;

@@ -1,0 +1,82 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.oracle.HarmOracle;
+import io.raceproof.oracle.Judgment;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.experiment.SandboxLaboratory;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.schedule.Schedule;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Connects the oracle to the sandbox, once a plan's reference runs are complete. Not thread-safe.
+ */
+final class TrialJudge {
+  private final Trial trial;
+  private final Declarations declarations;
+  private final SandboxLaboratory laboratory;
+  private final HarmOracle oracle;
+
+  /** A suspect run and its judgment. */
+  record JudgedRun(
+      Subject.Suspect subject, Schedule schedule, RunResult result, Judgment judgment) {}
+
+  TrialJudge(RunContext context, ReferenceRuns references, Exploration.Options options)
+      throws IOException {
+    context.seed().resetStores();
+    trial =
+        new Trial(
+            context.stores().snapshotState(),
+            references.listOrders(),
+            context.plan().issueOrder(),
+            context.plan().contested());
+    declarations = context.plan().declarations();
+    laboratory =
+        new SandboxLaboratory(context, options.readers(), options.reuse() == ProcessReuse.NONE);
+    references
+        .listOrders()
+        .forEach(
+            order ->
+                laboratory.addRun(new Subject.Serial(order), references.getResult(order).run()));
+    oracle = new HarmOracle(trial, declarations, laboratory);
+  }
+
+  JudgedRun judgeRun(Schedule schedule, RunResult result) {
+    return judgeSubject(laboratory.addSuspect(schedule, result), schedule, result);
+  }
+
+  /**
+   * As {@link #judgeRun}, but a run that repeats {@code earlier} step for step shares its
+   * experiments.
+   */
+  JudgedRun judgeRepetition(JudgedRun earlier, Schedule schedule, RunResult result) {
+    Subject.Suspect subject = laboratory.addSuspect(schedule, result);
+    return listStepKeys(result).equals(listStepKeys(earlier.result))
+            && oracle.haveSameOutcome(earlier.subject, subject)
+        ? new JudgedRun(subject, schedule, result, earlier.judgment)
+        : judgeSubject(subject, schedule, result);
+  }
+
+  boolean hasSameOutcome(JudgedRun earlier, Schedule schedule, RunResult result) {
+    return oracle.haveSameOutcome(earlier.subject, laboratory.addSuspect(schedule, result));
+  }
+
+  void logTrial(String verdict) {
+    laboratory.logTrial(trial, declarations, verdict);
+  }
+
+  private JudgedRun judgeSubject(Subject.Suspect subject, Schedule schedule, RunResult result) {
+    Judgment judgment = oracle.judgeRun(subject);
+    StepText.logJudgment(judgment);
+    return new JudgedRun(subject, schedule, result, judgment);
+  }
+
+  private static List<String> listStepKeys(RunResult result) {
+    return result.run().steps().stream().map(RunStep::stepKey).toList();
+  }
+}

@@ -1,2 +1,0 @@
-/** The input of the harm rules. */
-package io.raceproof.replay.run;
