@@ -48,7 +48,7 @@ final class DocumentRedaction implements DocumentVisitor {
   /** Redacts a value of any format, whose name has {@code sensitivity}. */
   byte @Nullable [] redactRange(Sensitivity sensitivity, byte[] text, int start, int end) {
     if (sensitivity.compareTo(Sensitivity.LINK) < 0
-        && TextRedaction.isInert(text, start, end)
+        && InertValues.isInert(text, start, end)
         && !credentials.mayOccurIn(text, start, end)) {
       return null;
     }
@@ -119,7 +119,7 @@ final class DocumentRedaction implements DocumentVisitor {
         sensitivity == Sensitivity.MEASURE ? null : credentials.findToken(text, start, end);
     boolean shortMeasure =
         sensitivity == Sensitivity.MEASURE && end - start < EntryCredentials.MIN_UNIQUE_LENGTH;
-    return token != null || (shortMeasure && TextRedaction.isInert(text, start, end))
+    return token != null || (shortMeasure && InertValues.isInert(text, start, end))
         ? token
         : new TextRedaction(this, text, start, end).replaceRecognized();
   }

@@ -38,18 +38,19 @@ final class NameClassifier {
             + " seedphrase recoveryphrase passwordhint passwordhash");
     addTerms(
         Sensitivity.CODE,
-        "pin mpin pincode cvv cvc cvn csc ccv cardcode securitycode cardverification otp totp hotp"
+        "pin mpin pincode otp totp hotp"
             + " otpcode mfa mfacode facode twofactor onetimecode verificationcode verifycode smscode"
             + " recoverycode backupcode resetcode accesscode");
     addTerms(
         Sensitivity.TOKEN,
-        "token bearer jwt credential authorization authkey sessionkey licensekey hmackey"
+        "token bearer jwt credential authkey sessionkey licensekey hmackey"
             + " subscriptionkey cookie");
-    addTerms(Sensitivity.RELATED, "pass");
+    addTerms(Sensitivity.CARD_CODE, "cvv cvc cvn csc ccv securitycode cardverification");
+    addTerms(Sensitivity.RELATED, "pass pins otps");
     addTerms(Sensitivity.SESSION, "session sessionid sid jsessionid");
     addTerms(
         Sensitivity.LINK,
-        "reset recover recovery verify verification confirmemail verifyemail activate activation"
+        "authorization reset recover recovery verify verification confirmemail verifyemail activate activation"
             + " invite invitation unsubscribe magic magiclink share hook webhook login auth download");
     addTerms(Sensitivity.CARD, "card creditcard cardnumber cardno pan cc ccnum ccnumber");
     addTerms(

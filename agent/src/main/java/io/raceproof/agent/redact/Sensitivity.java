@@ -23,7 +23,9 @@ enum Sensitivity {
   CARD,
   /** A phone or identity number. */
   IDENTIFIER,
-  /** A PIN, a card's security code or a one-time code. */
+  /** A card's security code. */
+  CARD_CODE,
+  /** A PIN or a one-time code. */
   CODE,
   TOKEN,
   /** A name that mentions a secret without ending in it, such as {@code password_of_user}. */
@@ -76,9 +78,9 @@ enum Sensitivity {
           digitCount >= 5
               && digitCount + letterCount >= 7
               && Shapes.matchUuid(text, start, end) < 0;
-      case CODE ->
+      case CARD_CODE, CODE ->
           letterCount == 0
-              ? digitCount >= 3 && digitCount <= 9
+              ? digitCount >= (this == CODE ? 4 : 3) && digitCount <= 9
               : length >= 6 && (digitCount > 0 || (length >= 10 && !enumLike));
       case TOKEN -> length >= MIN_TOKEN_LENGTH && letterCount > 0 && !enumLike;
       case RELATED ->
@@ -93,8 +95,9 @@ enum Sensitivity {
   }
 
   private static boolean isDecimal(byte[] text, int start, int end, int digitCount) {
-    return digitCount == end - start - 1
-        && (text[start] == '-' || Ascii.findText(text, start, end, ".") < end);
+    int markCount =
+        (text[start] == '-' ? 1 : 0) + (Ascii.findText(text, start, end, ".") < end ? 1 : 0);
+    return markCount > 0 && digitCount + markCount == end - start;
   }
 
   private static boolean isConstant(byte[] text, int start, int end) {

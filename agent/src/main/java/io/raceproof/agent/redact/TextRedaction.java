@@ -12,6 +12,8 @@ import io.raceproof.payload.token.Shapes;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * is linear in the length. An instance is used once.
  */
 final class TextRedaction {
-  private static final int MIN_SHAPE_DIGIT_COUNT = 6;
+  static final int MIN_SHAPE_DIGIT_COUNT = 6;
   private static final int MAX_LOCAL_PART_LENGTH = 64;
-  private static final int MIN_BASE64_LENGTH = 12;
+  static final int MIN_BASE64_LENGTH = 12;
   private static final String COMPONENT_DELIMITERS = "/?&=;#,:\"'<> \t\r\n";
 
   /** The prefixes by which providers mark their secret keys. */
@@ -42,23 +44,18 @@ final class TextRedaction {
     "AIza"
   };
 
+  private static final String KEY_INITIALS =
+      Stream.of(KEY_PREFIXES)
+          .map(prefix -> prefix.substring(0, 1))
+          .distinct()
+          .collect(Collectors.joining("", "P", ""));
+  private static final String BEARER_PREFIX = "Bearer ";
+
   /** Such an address is no person's, and is a constant that replayed code sends unchanged. */
   private static final Set<String> ROLE_MAILBOXES =
       Set.of(
           "noreply no-reply no_reply donotreply support info billing orders sales notifications alerts"
               .split(" ", -1));
-
-  /** What each byte adds to a text's score. Below {@link #INERT_LIMIT}, no rule can match. */
-  private static final byte[] WEIGHTS = new byte[256];
-
-  private static final int INERT_LIMIT = MIN_SHAPE_DIGIT_COUNT;
-
-  static {
-    for (int character = 0; character < WEIGHTS.length; character++) {
-      boolean inert = Ascii.isLetter(character) || " _-.".indexOf(character) >= 0;
-      WEIGHTS[character] = (byte) (inert ? 0 : Ascii.isDigit(character) ? 1 : INERT_LIMIT);
-    }
-  }
 
   private final DocumentRedaction document;
   private final byte[] text;
@@ -84,19 +81,6 @@ final class TextRedaction {
     replacedEnd = start;
   }
 
-  /** Whether the range is too plain to be a document or to hold a shape, as most values are. */
-  static boolean isInert(byte[] text, int start, int end) {
-    int score = 0;
-    int commonBits = -1;
-    for (int index = start; index < end && score < INERT_LIMIT; index++) {
-      score += WEIGHTS[text[index] & 0xff];
-      commonBits &= text[index];
-    }
-    // Base64 has capital letters, which lack bit 5.
-    int maxLength = (commonBits & 0x20) == 0 ? MIN_BASE64_LENGTH : Sensitivity.MIN_TOKEN_LENGTH + 4;
-    return score < INERT_LIMIT && end - start < maxLength;
-  }
-
   /** Replaces the whole text. A part with a shape gets the token that it gets anywhere else. */
   byte[] replaceAll() {
     replacingAll = true;
@@ -113,6 +97,7 @@ final class TextRedaction {
   /** Returns null if nothing is recognized. */
   byte @Nullable [] replaceRecognized() {
     boolean numeric = Shapes.countDigits(text, start, end) >= MIN_SHAPE_DIGIT_COUNT;
+    componentEnd = Ascii.findText(text, start, end, "%") == end ? end : start;
     for (int index = start; index < end; ) {
       byte character = text[index];
       boolean wordStart = index == start || !Ascii.isAlphanumeric(text[index - 1]);
@@ -150,8 +135,10 @@ final class TextRedaction {
         || replaceEscapedComponent(index)
         || replaceEmailAddress(index)
         || (numeric && replaceNumber(index))
+        || replaceBearerToken(index)
         || replaceProviderKey(index)
-        || (!replacingAll && (replaceKnownSecret(index) || replaceBase64(index)));
+        || (!replacingAll
+            && (replaceKnownSecret(index) || skipUuid(index) || replaceBase64(index)));
   }
 
   private boolean replaceRange(int from, int to, byte @Nullable [] replacement) {
@@ -178,6 +165,11 @@ final class TextRedaction {
   private boolean replaceKnownSecret(int index) {
     byte[] token = document.credentials.matchToken(text, start, index, end);
     return token != null && replaceRange(index, index + token.length, token);
+  }
+
+  private boolean skipUuid(int index) {
+    int uuidEnd = Shapes.matchUuid(text, index, end);
+    return uuidEnd > 0 && replaceRange(index, uuidEnd, null);
   }
 
   private boolean replaceNumber(int index) {
@@ -239,8 +231,19 @@ final class TextRedaction {
             index, tokenEnd, JsonWebTokens.redactToken(text, index, tokenEnd, document));
   }
 
+  private boolean replaceBearerToken(int index) {
+    if (!Ascii.hasPrefix(text, index, end, BEARER_PREFIX)) {
+      return false;
+    }
+    int from = index + BEARER_PREFIX.length();
+    int to = Ascii.skipAlphanumeric(text, from, end, "-._~+/=");
+    return to - from >= Sensitivity.MIN_TOKEN_LENGTH
+        && replaceRange(index, from, null)
+        && replaceRange(from, to, new TextRedaction(document, text, from, to).replaceAll());
+  }
+
   private boolean replaceProviderKey(int index) {
-    if (end - index < Sensitivity.MIN_TOKEN_LENGTH) {
+    if (end - index < Sensitivity.MIN_TOKEN_LENGTH || KEY_INITIALS.indexOf(text[index]) < 0) {
       return false;
     }
     int secretStart = index;
@@ -284,7 +287,9 @@ final class TextRedaction {
 
   private boolean replaceBase64(int index) {
     if (index < base64End
-        || end - index < MIN_BASE64_LENGTH
+        || Ascii.skipAlphanumeric(text, index, Math.min(end, index + MIN_BASE64_LENGTH), "+/-_=")
+                - index
+            < MIN_BASE64_LENGTH
         || !Base64Format.startsReadableContent(text, index)) {
       return false;
     }

@@ -63,6 +63,8 @@ class PersonalDataTest {
           id $                                       | 078-05-1120
           /invites/$/accept                          | q7XbT2mK9wLp4RzA8vNc3Y
           /pay?a=1&apiKey=$&b=2                      | hunter
+          {"authorization":"Bearer $"}               | 8fc253ba9bd5457c.b99d
+          2027-01-08 05:30 $                         | +14155550123
           uses sk_live_$                             | 51Hq7XbT2mK9wLp4RzA8
           """)
   void replacesTheValueAndNothingElse(String template, String value) {
@@ -85,6 +87,8 @@ class PersonalDataTest {
         "{\"secret\":{\"status\":\"UNREAD\",\"views\":1500},\"token\":{\"balance\":1500.25}}",
         "{\"rate\":4111111.111111111,\"delta\":\"+12345678.90\",\"name\":\"Safety Pin\",\"value\":1500}",
         "{\"auth\":\"ROLE_ADMIN,ROLE_USER\",\"phone\":\"iphone-15\",\"address\":\"10.200.113.4\"}",
+        "{\"authorization\":\"auth-8fc253ba9bd5457c\",\"pins\":1500,\"pin\":150,\"sin\":-0.8414709}",
+        "query Login($password: String!) { login(password: $password) }",
         "otp:100234",
         "tokens:8fc253ba-9bd5-457c-b99d-5360a13a6d4f",
         "order:8fc253ba-4111-1111-1111-1111a13a6d4f",
@@ -176,5 +180,12 @@ class PersonalDataTest {
     byte[] compressed = Compression.GZIP.compressBytes("password=hunter2".getBytes(UTF_8));
 
     assertThat(redactor.redactValue(Arrays.copyOf(compressed, compressed.length - 4))).isEmpty();
+  }
+
+  @Test
+  void keepsTheExpressionsOfAScript() {
+    byte[] script = "local token=redis.call('GET','secret:'..ARGV[1]) return 'ok'".getBytes(UTF_8);
+
+    assertThat(redactor.redactScript(script)).isSameAs(script);
   }
 }

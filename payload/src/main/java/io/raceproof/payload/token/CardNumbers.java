@@ -9,7 +9,6 @@ public final class CardNumbers {
   private static final int MAX_DIGIT_COUNT = 19;
   private static final String SEPARATORS = " -._/+\t";
 
-  private static final int UUID_LENGTH = 36;
   private static final int MIN_HEX_CONTEXT_LENGTH = 4;
 
   private CardNumbers() {}
@@ -69,7 +68,7 @@ public final class CardNumbers {
 
   /** Whether {@code [from, to)} is a decimal fraction, or lies in a UUID or a hexadecimal id. */
   private static boolean isPartOfOtherValue(byte[] text, int start, int from, int to, int end) {
-    for (int index = Math.max(start, to - UUID_LENGTH); index <= from; index++) {
+    for (int index = Math.max(start, to - Shapes.UUID_LENGTH); index <= from; index++) {
       if (Shapes.matchUuid(text, index, end) >= to) {
         return true;
       }

@@ -9,6 +9,7 @@ import java.util.HexFormat;
  * that begins at {@code start}, or -1, and reads a bounded number of bytes.
  */
 public final class Shapes {
+  static final int UUID_LENGTH = 36;
   static final int MAX_PHONE_DIGIT_COUNT = 15;
   private static final int MIN_PHONE_DIGIT_COUNT = 10;
   private static final int MIN_IBAN_LENGTH = 15;
@@ -74,11 +75,32 @@ public final class Shapes {
         && month <= 12
         && day >= 1
         && day <= 31
-        && (dateEnd == end || matchTemplate(text, dateEnd + 1, end, "##:##") > 0);
+        && (dateEnd == end || isTime(text, dateEnd + 1, end));
+  }
+
+  private static boolean isTime(byte[] text, int start, int end) {
+    int index = matchTemplate(text, start, end, "##:##");
+    while (index > 0
+        && index < end
+        && (Ascii.isDigit(text[index]) || ":.+-Z".indexOf(text[index]) >= 0)) {
+      index++;
+    }
+    return index == end;
   }
 
   public static int matchUuid(byte[] text, int start, int end) {
-    return matchTemplate(text, start, end, "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx");
+    if (end - start < UUID_LENGTH
+        || text[start + 8] != '-'
+        || text[start + 13] != '-'
+        || text[start + 18] != '-'
+        || text[start + 23] != '-') {
+      return -1;
+    }
+    int digitCount = 0;
+    for (int index = start; index < start + UUID_LENGTH; index++) {
+      digitCount += HexFormat.isHexDigit(text[index]) ? 1 : 0;
+    }
+    return digitCount == UUID_LENGTH - 4 ? start + UUID_LENGTH : -1;
   }
 
   /** Matches host name labels up to the last one that can be a top-level domain. */
@@ -186,7 +208,7 @@ public final class Shapes {
     return index < end && Ascii.isAlphanumeric(text[index]);
   }
 
-  /** The placeholders are # (digit), x (hexadecimal digit), a (letter) and A (capital letter). */
+  /** The placeholders are # (digit), a (letter) and A (capital letter). */
   private static int matchTemplate(byte[] text, int start, int end, String template) {
     if (end - start < template.length()) {
       return -1;
@@ -196,7 +218,6 @@ public final class Shapes {
       boolean matches =
           switch (template.charAt(offset)) {
             case '#' -> Ascii.isDigit(character);
-            case 'x' -> HexFormat.isHexDigit(character);
             case 'a' -> Ascii.isLetter(character);
             case 'A' -> Ascii.isUpperCase(character);
             default -> character == template.charAt(offset);

@@ -10,11 +10,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Redacts parameters, literals and cells by their column's name and by their content. */
 final class SqlRedaction {
+  private static final int MAX_CLAUSE_LENGTH = 1024;
+  private static final Pattern CLAUSE_BOUNDARY = Pattern.compile("(?i)\\b(?:from|where|and|or)\\b");
+
   private final Redactor redactor;
 
   SqlRedaction(Redactor redactor) {
@@ -36,12 +39,11 @@ final class SqlRedaction {
   private SqlStatement redactStatement(SqlStatement statement, StatementModel model) {
     String[] columns = model.listSlotColumns(statement.values().size());
     List<SqlValue> values = new ArrayList<>(columns.length);
-    String fallbackColumn = null;
+    int slotOffset = -1;
     for (int index = 0; index < columns.length; index++) {
+      slotOffset = statement.template().indexOf('?', slotOffset + 1);
       if (columns[index].isEmpty() && statement.getValue(index).type() == SqlValue.Type.TEXT) {
-        fallbackColumn =
-            fallbackColumn == null ? findRedactedColumn(statement.template()) : fallbackColumn;
-        columns[index] = fallbackColumn;
+        columns[index] = findSecretColumn(statement.template(), slotOffset);
       }
       values.add(redactValue(columns[index], statement.getValue(index)));
     }
@@ -66,10 +68,19 @@ final class SqlRedaction {
 
   /**
    * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any column that
-   * the statement names.
+   * its clause names.
    */
-  private String findRedactedColumn(String template) {
-    return Stream.of(template.toLowerCase(Locale.ROOT).split("\\W+", -1))
+  private String findSecretColumn(String template, int slotOffset) {
+    int offset = Math.max(0, slotOffset);
+    String[] before =
+        CLAUSE_BOUNDARY.split(
+            template.substring(Math.max(0, offset - MAX_CLAUSE_LENGTH), offset), -1);
+    String after =
+        CLAUSE_BOUNDARY
+            .split(
+                template.substring(offset, Math.min(template.length(), offset + MAX_CLAUSE_LENGTH)),
+                2)[0];
+    return Stream.of((before[before.length - 1] + after).split("\\W+", -1))
         .filter(redactor::isSecretField)
         .findFirst()
         .orElse("");

@@ -10,6 +10,7 @@ import io.raceproof.stores.rabbitmq.model.RabbitMessage;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,13 @@ final class Messages {
       throws IOException {
     Redactor redactor = AgentRuntime.getRedactor();
     AMQP.BasicProperties redacted = properties == null ? new AMQP.BasicProperties() : properties;
+    redacted =
+        redacted
+            .builder()
+            .correlationId(redactProperty(redacted.getCorrelationId()))
+            .messageId(redactProperty(redacted.getMessageId()))
+            .userId(redactProperty(redacted.getUserId()))
+            .build();
     if (redacted.getHeaders() != null) {
       redacted = redacted.builder().headers(redactTable(redacted.getHeaders())).build();
     }
@@ -53,6 +61,10 @@ final class Messages {
     return (AMQP.BasicProperties)
         AMQImpl.readContentHeaderFrom(
             new DataInputStream(new ByteArrayInputStream(message.properties().unwrap())));
+  }
+
+  private static @Nullable String redactProperty(@Nullable String value) {
+    return value == null ? null : AgentRuntime.getRedactor().redactText(value);
   }
 
   private static Map<String, Object> redactTable(Map<?, ?> table) {
@@ -71,6 +83,11 @@ final class Messages {
       return elements.stream().map(element -> redactField(name, element)).toList();
     } else if (value instanceof byte[] bytes) {
       return AgentRuntime.getRedactor().redactBinaryHeader(name, bytes);
+    } else if (value instanceof Integer || value instanceof Long) {
+      byte[] digits =
+          AgentRuntime.getRedactor().redactField(name, Bytes.ofUtf8(value.toString()).unwrap());
+      BigInteger token = new BigInteger(Bytes.wrap(digits).toUtf8());
+      return value instanceof Long ? (Object) token.longValue() : (Object) token.intValue();
     } else if (value instanceof String || value instanceof LongString) {
       return AgentRuntime.getRedactor().redactHeader(name, value.toString());
     }

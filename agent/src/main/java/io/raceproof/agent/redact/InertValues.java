@@ -1,0 +1,54 @@
+package io.raceproof.agent.redact;
+
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.token.Shapes;
+
+/** Recognizes the values that are no document and hold no shape, as most values are. */
+final class InertValues {
+  private static final int SCORE_LIMIT = TextRedaction.MIN_SHAPE_DIGIT_COUNT;
+
+  /** A provider's key in lower case has at least this length. */
+  private static final int MIN_KEY_LENGTH = 20;
+
+  /** What each byte adds to a value's score. Syntax of any format reaches the limit at once. */
+  private static final byte[] WEIGHTS = new byte[256];
+
+  static {
+    for (int character = 0; character < WEIGHTS.length; character++) {
+      if (character < ' ' || "@%=:/<>{[\"".indexOf(character) >= 0) {
+        WEIGHTS[character] = SCORE_LIMIT;
+      } else if (Ascii.isDigit(character)) {
+        WEIGHTS[character] = 1;
+      }
+    }
+  }
+
+  private InertValues() {}
+
+  static boolean isInert(byte[] text, int start, int end) {
+    int score = 0;
+    for (int index = start; index < end && score < SCORE_LIMIT; index++) {
+      score += WEIGHTS[text[index] & 0xff];
+    }
+    if (score >= SCORE_LIMIT) {
+      return Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end);
+    }
+    return end - start < TextRedaction.MIN_BASE64_LENGTH || !hasLongWord(text, start, end);
+  }
+
+  /** Whether a word may be a key, or Base64, which has capital letters. */
+  private static boolean hasLongWord(byte[] text, int start, int end) {
+    int wordStart = start;
+    int maxLength = MIN_KEY_LENGTH;
+    for (int index = start; index < end; index++) {
+      maxLength = Ascii.isUpperCase(text[index]) ? TextRedaction.MIN_BASE64_LENGTH : maxLength;
+      if (text[index] == ' ') {
+        wordStart = index + 1;
+        maxLength = MIN_KEY_LENGTH;
+      } else if (index + 1 - wordStart >= maxLength) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
