@@ -6,7 +6,6 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.minimize.Vocabulary.Group;
-import io.raceproof.replay.minimize.Vocabulary.Rank;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,12 +29,6 @@ public final class Minimizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Minimizer.class);
 
   private static final int MAX_TRIAL_COUNT = 24;
-
-  /** No trial on free text starts later. It holds nearly all personal data and rarely fails. */
-  private static final Duration INPUT_TIME_LIMIT = Duration.ofSeconds(10);
-
-  /** No trial on a probable constant starts later. */
-  private static final Duration CONSTANT_TIME_LIMIT = Duration.ofSeconds(1);
 
   private final ProofInput original;
   private final Function<ProofInput, Verdict> prover;
@@ -64,20 +57,13 @@ public final class Minimizer {
   public Verdict.Confirmed minimizeProof() {
     Instant start = clock.instant();
     List<Group> groups = vocabulary.listGroups();
-    for (Rank rank : Rank.values()) {
-      Instant deadline = start.plus(rank == Rank.INPUT ? INPUT_TIME_LIMIT : CONSTANT_TIME_LIMIT);
-      Deque<List<Group>> pending = new ArrayDeque<>();
-      pending.add(groups.stream().filter(group -> group.rank() == rank).toList());
-      // A user name looks like a constant, so symbols get one trial unless trials are slow.
-      boolean required =
-          rank == Rank.INPUT
-              || (rank == Rank.SYMBOL && clock.instant().isBefore(start.plus(INPUT_TIME_LIMIT)));
-      while (!pending.isEmpty()
-          && (required
-              || (trialCount < MAX_TRIAL_COUNT - 1 && clock.instant().isBefore(deadline)))) {
-        required = false;
+    Deque<List<Group>> pending = new ArrayDeque<>();
+    for (Set<Rank> ranks :
+        List.of(Set.of(Rank.TEXT, Rank.WORD), Set.of(Rank.SYMBOL), Set.of(Rank.OUTPUT))) {
+      pending.add(groups.stream().filter(group -> ranks.contains(group.rank())).toList());
+      while (!pending.isEmpty()) {
         List<Group> subset = pending.remove();
-        if (!tryReplacing(subset)) {
+        if (!subset.isEmpty() && hasBudget(subset.get(0).rank(), start) && !tryReplacing(subset)) {
           pending.addAll(splitGroups(subset));
         }
       }
@@ -94,14 +80,21 @@ public final class Minimizer {
         input.candidate().withKeptOriginals(originals));
   }
 
-  /** Returns the halves of {@code groups} or of its only group, and nothing for one word. */
+  /** However slow trials are, free text gets one with the plain words and one without them. */
+  private boolean hasBudget(Rank rank, Instant start) {
+    return (rank == Rank.TEXT && trialCount < 2)
+        || (trialCount < MAX_TRIAL_COUNT && clock.instant().isBefore(start.plus(rank.timeLimit)));
+  }
+
+  /** Splits {@code groups} between ranks, or else between names, or else between words. */
   private static List<List<Group>> splitGroups(List<Group> groups) {
     Group first = groups.get(0);
     List<Group> parts =
         groups.size() > 1
             ? groups
             : first.words().stream().map(word -> new Group(first.rank(), Set.of(word))).toList();
-    int middle = parts.size() / 2;
+    int firstRankCount = (int) parts.stream().filter(part -> part.rank() == first.rank()).count();
+    int middle = firstRankCount < parts.size() ? firstRankCount : parts.size() / 2;
     return middle == 0
         ? List.of()
         : List.of(parts.subList(0, middle), parts.subList(middle, parts.size()));

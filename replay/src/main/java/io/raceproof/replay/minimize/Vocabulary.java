@@ -32,20 +32,8 @@ final class Vocabulary {
 
   private final Map<String, Occurrence> firstOccurrences = new LinkedHashMap<>();
   private final Set<String> syntaxWords = new HashSet<>();
-  private final Set<String> symbolicWords = new HashSet<>();
 
-  /** {@code output} tells that a service sent the word, rather than received it. */
-  private record Occurrence(String name, String word, long micros, boolean output) {}
-
-  /** How likely a proof is to need a word. It orders the experiments and decides nothing. */
-  enum Rank {
-    /** Free text or an id that came from outside. */
-    INPUT,
-    /** An input that code may compare with a constant. */
-    SYMBOL,
-    /** A constant or a generated id, which replayed code produces again. */
-    OUTPUT
-  }
+  private record Occurrence(String name, String word, long micros, Rank rank) {}
 
   /** The words that first occurred under one name, which are tried together first. */
   record Group(Rank rank, Set<String> words) {}
@@ -97,8 +85,7 @@ final class Vocabulary {
     firstOccurrences.forEach(
         (word, first) -> {
           if (!syntaxWords.contains(word)) {
-            Rank inputRank = symbolicWords.contains(word) ? Rank.SYMBOL : Rank.INPUT;
-            Rank rank = first.output ? Rank.OUTPUT : inputRank;
+            Rank rank = first.rank;
             groups
                 .computeIfAbsent(rank + " " + first.name, key -> new Group(rank, new HashSet<>()))
                 .words
@@ -138,15 +125,12 @@ final class Vocabulary {
     return new WordRewriter(
         new WordRewriter.Words() {
           @Override
-          public String rewriteWord(String name, String word, boolean symbolic) {
+          public String rewriteWord(String name, String word, Rank rank) {
             if (!IMPERSONAL_WORD.matcher(word).matches()) {
               firstOccurrences.merge(
                   foldCase(word),
-                  new Occurrence(name, word, micros, output),
+                  new Occurrence(name, word, micros, output ? Rank.OUTPUT : rank),
                   (known, added) -> added.micros < known.micros ? added : known);
-              if (symbolic) {
-                symbolicWords.add(foldCase(word));
-              }
             }
             return word;
           }

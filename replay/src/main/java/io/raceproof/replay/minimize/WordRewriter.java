@@ -53,8 +53,8 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
 
   /** Decides the replacement of each word. */
   interface Words {
-    /** {@code symbolic} tells that the whole value looks like a constant of the code. */
-    String rewriteWord(String name, String word, boolean symbolic);
+    /** {@code rank} is that of the whole value, if a service received it. */
+    String rewriteWord(String name, String word, Rank rank);
 
     void visitSyntax(String text);
   }
@@ -139,7 +139,7 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
     Edits edits = new Edits(content, 0, content.length);
     Matcher fileName = FILE_NAME.matcher(text);
     if (fileName.find()) {
-      rewriteWords(WORD.matcher(text).region(fileName.start(), fileName.end()), false, edits);
+      rewriteWords(WORD.matcher(text).region(fileName.start(), fileName.end()), Rank.TEXT, edits);
     }
     return edits.buildResult();
   }
@@ -149,10 +149,10 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
     Edits edits = new Edits(content, 0, content.length);
     if (Ascii.isBinary(content, 0, content.length)
         || Bytes.wrap(content).toUtf8().indexOf(0xfffd) >= 0) {
-      rewriteWords(BINARY_WORD.matcher(text), true, edits);
+      rewriteWords(BINARY_WORD.matcher(text), Rank.WORD, edits);
       return edits.buildResult();
     }
-    boolean symbolic = text.matches("\\d+|[A-Z_,-]+|[a-z][A-Za-z_./-]*");
+    Rank rank = rankValue(text);
     int plainStart = 0;
     for (Matcher part = SPECIAL_PART.matcher(text); part.find(); ) {
       int start = part.start();
@@ -162,7 +162,7 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
       if (part.group("base64") != null && base64 == null) {
         continue;
       }
-      rewriteWords(WORD.matcher(text).region(plainStart, start), symbolic, edits);
+      rewriteWords(WORD.matcher(text).region(plainStart, start), rank, edits);
       plainStart = end;
       if (part.group("syntax") != null) {
         words.visitSyntax(part.group());
@@ -180,8 +180,15 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
                 : Base64Format.encodeLike(rewritten, content, start, end));
       }
     }
-    rewriteWords(WORD.matcher(text).region(plainStart, content.length), symbolic, edits);
+    rewriteWords(WORD.matcher(text).region(plainStart, content.length), rank, edits);
     return edits.buildResult();
+  }
+
+  private static Rank rankValue(String text) {
+    if (text.matches("[A-Z_,-]+")) {
+      return Rank.SYMBOL;
+    }
+    return text.matches("\\d+|[a-z][A-Za-z_./-]*") ? Rank.WORD : Rank.TEXT;
   }
 
   private static byte @Nullable [] decodeReadableBase64(byte[] text, int start, int end) {
@@ -191,9 +198,9 @@ final class WordRewriter implements ValueRewriter, DocumentVisitor {
         : null;
   }
 
-  private void rewriteWords(Matcher word, boolean symbolic, Edits edits) {
+  private void rewriteWords(Matcher word, Rank rank, Edits edits) {
     while (word.find()) {
-      String replacement = words.rewriteWord(name, word.group(), symbolic);
+      String replacement = words.rewriteWord(name, word.group(), rank);
       if (!replacement.equals(word.group())) {
         edits.replaceRange(word.start(), word.end(), replacement.getBytes(ISO_8859_1));
       }
