@@ -188,4 +188,13 @@ class PersonalDataTest {
 
     assertThat(redactor.redactScript(script)).isSameAs(script);
   }
+
+  @Test
+  void keepsManySmallCompressedDocuments() {
+    byte[] compressed = Compression.GZIP.compressBytes("{\"count\":2}".getBytes(UTF_8));
+    String json =
+        "[" + ("\"" + Base64.getEncoder().encodeToString(compressed) + "\",").repeat(2000) + "1]";
+
+    assertThat(redactor.redactText(json)).isSameAs(json);
+  }
 }

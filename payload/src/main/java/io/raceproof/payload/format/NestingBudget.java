@@ -7,8 +7,14 @@ public final class NestingBudget {
   private long remainingBytes = 4L * Compression.MAX_DECOMPRESSED_BYTES;
   private int nesting;
 
+  /** The bound charged for the open gzip stream, until its content is charged instead. */
+  private long reservedBytes;
+
   /** Returns whether a document of {@code length} bytes may be parsed. If so, exit it afterward. */
   public boolean enterDocument(Format format, int length) {
+    // A form may be a small part of that content.
+    remainingBytes += format == Format.FORM ? 0 : reservedBytes;
+    reservedBytes = 0;
     // Deflate expands its input at most 1,032 times.
     long cost =
         format == Format.GZIP
@@ -18,11 +24,13 @@ public final class NestingBudget {
       return false;
     }
     remainingBytes -= cost;
+    reservedBytes = format == Format.GZIP ? cost : 0;
     nesting++;
     return true;
   }
 
   public void exitDocument() {
+    reservedBytes = 0;
     nesting--;
   }
 }

@@ -99,7 +99,7 @@ final class Substitution implements ValueRewriter, WordRewriter.Words {
   }
 
   @Override
-  public String rewriteWord(String name, String word, boolean symbolic) {
+  public String rewriteWord(String name, String word, Rank rank) {
     return foldedWords.contains(Vocabulary.foldCase(word)) ? createToken(tokenizer, word) : word;
   }
 
