@@ -158,7 +158,11 @@ final class RedisCases {
       }
     }
     for (int index = 0; index < 10; index++) {
-      redis.set(KEY, value);
+      try {
+        redis.set(KEY, value);
+      } catch (OutOfMemoryError expected) {
+        // The case is about what follows the full heap.
+      }
       Thread.sleep(100);
     }
     Reference.reachabilityFence(filler);

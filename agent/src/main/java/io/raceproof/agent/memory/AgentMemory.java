@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * most half, so that finished events find room. Thread-safe.
  */
 public final class AgentMemory {
-  /** Leaves 8 of 32 MiB to fixed tables, the SQL parser and the encoder's buffers. */
-  public static final long BUDGET_BYTES = 24 << 20;
+  /** Leaves 6 of 32 MiB to fixed tables, the encoder's buffers and errors of estimates. */
+  public static final long BUDGET_BYTES = 26 << 20;
 
   private static final AtomicLong ACCOUNT_BYTES = new AtomicLong();
 

@@ -1,5 +1,6 @@
 package io.raceproof.agent.memory;
 
+import io.raceproof.emitter.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,8 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of values that can be computed again. All caches share a sixth of the budget, past which
- * the largest is cleared. Thread-safe.
+ * A cache of values that can be computed again. All caches share a sixth of the budget, or less if
+ * it is nearly full. Past that, the largest is cleared. Thread-safe.
  */
 public final class BoundedCache<K, V> {
   private static final long MAX_TOTAL_BYTES = AgentMemory.BUDGET_BYTES / 6;
@@ -41,7 +42,9 @@ public final class BoundedCache<K, V> {
       if (entries.put(key, value) == null) {
         addBytes(ENTRY_BYTES + contentBytes);
       }
-      if (totalBytes > MAX_TOTAL_BYTES) {
+      MemoryBudget budget = AgentMemory.getBudget();
+      long freeBytes = budget.getCapacityBytes() - budget.getUsedBytes();
+      if (totalBytes > Math.max(MAX_TOTAL_BYTES / 4, Math.min(MAX_TOTAL_BYTES, freeBytes))) {
         Collections.max(CACHES, Comparator.comparingLong(cache -> cache.sizeBytes)).clear();
       }
     }

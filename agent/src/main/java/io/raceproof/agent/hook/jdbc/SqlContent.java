@@ -25,7 +25,7 @@ import java.util.List;
 record SqlContent(
     Header header, SqlClassifier classifier, List<Execution> executions, Completion completion)
     implements ContentSource {
-  private static final long BYTES_PER_VALUE = 64;
+  private static final long BYTES_PER_VALUE = 80;
   private static final long BYTES_PER_EXECUTION = 256;
 
   @Override

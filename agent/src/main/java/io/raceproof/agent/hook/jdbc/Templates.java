@@ -23,7 +23,11 @@ import java.util.concurrent.TimeoutException;
 /** Caches templates, and parses them on a background thread. Thread-safe. */
 final class Templates {
   private static final int MAX_QUEUED_PARSE_COUNT = 256;
-  private static final long BYTES_PER_SQL_CHARACTER = 8;
+  private static final long BYTES_PER_SLOT = 80;
+
+  /** The character tables of JSqlParser's lexer. */
+  private static final long PARSER_BYTES = 5 << 20;
+
   private static final int MAX_CACHED_SQL_LENGTH = 4096;
   private static final long PARSE_TIMEOUT_MILLIS = 200;
   private static final long MODEL_CACHE_BYTES = 3 << 20;
@@ -37,7 +41,7 @@ final class Templates {
       new ConcurrentHashMap<>();
 
   static {
-    AgentMemory.getBudget().addBytes(MODEL_CACHE_BYTES);
+    AgentMemory.getBudget().addBytes(PARSER_BYTES + MODEL_CACHE_BYTES);
   }
 
   private Templates() {}
@@ -55,7 +59,7 @@ final class Templates {
       template = SqlTemplate.of(sql, dialect);
 
       if (sql.length() <= MAX_CACHED_SQL_LENGTH) {
-        templates.put(sql, template, BYTES_PER_SQL_CHARACTER * sql.length());
+        templates.put(sql, template, 2L * sql.length() + BYTES_PER_SLOT * template.slots().size());
       }
     }
     return template;

@@ -55,6 +55,9 @@ public final class JdbcRecorder implements Backend {
         JdbcRecorder.class.getClassLoader(),
         new Class<?>[] {type},
         (proxy, method, arguments) -> {
+          if (method.getName().equals("equals")) {
+            return proxy == arguments[0];
+          }
           try {
             Object advised = InterceptionAdvice.interceptCall(target, method, arguments);
             Object result =
