@@ -73,8 +73,11 @@ public final class EmitterSession {
     this.token = token;
     this.clock = clock;
     this.transport = transport;
-    buffer = new EventBuffer(clock, new MemoryBudget(settings.bufferBytes()));
-    outbox = new Outbox(buffer.getBudget());
+    MemoryBudget budget = new MemoryBudget(settings.bufferBytes());
+    // An outage must leave room for the state of the instrumentation.
+    MemoryBudget eventShare = budget.createShare(settings.bufferBytes() * 2 / 3);
+    buffer = new EventBuffer(clock, budget, eventShare);
+    outbox = new Outbox(eventShare);
     batcher = new Batcher(settings.origin().emitterId(), buffer, outbox);
     random = new SplittableRandom(settings.origin().emitterId());
     addresses = settings.collectorAddresses();
@@ -279,9 +282,8 @@ public final class EmitterSession {
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;
 
     if (closing || (due && outbox.getStoredBytes() < settings.bufferBytes() * 2 / 3)) {
-      // The outbox, the queue and the batches made from one full queue each get a third of the
-      // bound.
-      // Light traffic may use some of the last third, so that an old backlog alone drops nothing.
+      // The outbox and the queue each get a third of the bound. Light traffic may fill the
+      // outbox further, so that an old backlog alone drops nothing.
       long spareBytes = settings.bufferBytes() / 2 - outbox.getStoredBytes();
       if (outbox.getStoredBytes() >= settings.bufferBytes() / 3
           && buffer.getQueuedBytes() > spareBytes / LIGHT_BATCH_COUNT) {

@@ -41,10 +41,10 @@ public final class EventBuffer {
 
   private volatile Frame.Sampling sampling = Frame.Sampling.NONE;
 
-  EventBuffer(HybridClock clock, MemoryBudget budget) {
+  EventBuffer(HybridClock clock, MemoryBudget budget, MemoryBudget eventShare) {
     this.clock = clock;
     this.budget = budget;
-    queue = new EventQueue(budget.getCapacityBytes() / 3, budget);
+    queue = new EventQueue(budget.getCapacityBytes() / 3, eventShare);
   }
 
   /**

@@ -34,7 +34,7 @@ record CpuUsage(
 
   /** The JIT compiler's work does not recur in a long-lived service. */
   double getSteadyMicros() {
-    return totalMicros - compilerMicros;
+    return divideToTenths(totalMicros - compilerMicros, 1);
   }
 
   /**
