@@ -37,6 +37,12 @@ final class SeparateCheckScenarios {
     var lateBranches = defineBranchScenario("late-branches", "0,400,400");
     var allBranches = defineBranchScenario("all-branches", "0,0,0");
     List<Variant> variants = new ArrayList<>(definePreorders(32, "preorder", Preorders.REDIS));
+    variants.addAll(
+        definePreorders(
+            32,
+            "queued-preorder",
+            Preorders.REDIS,
+            new Component.Subscriber(1, Preorders.REDIS::storeOrder)));
     variants.add(
         referral.defineBug(
             "check-at-request",
@@ -119,17 +125,18 @@ final class SeparateCheckScenarios {
   }
 
   private static List<Variant> definePreorders(
-      int row, String name, Preorders store, Component... tables) {
-    List<Component> components = new ArrayList<>(List.of(tables));
+      int row, String name, Preorders store, Component... ownComponents) {
+    List<Component> components = new ArrayList<>(List.of(ownComponents));
+    boolean queued = components.stream().anyMatch(Component.Subscriber.class::isInstance);
     Collections.addAll(
         components,
         serve(BACK, "offer", store::offerLastUnit),
-        serve(FRONT, "order", store::placeOrder));
+        serve(FRONT, "order", (shop, request) -> store.placeOrder(shop, request, queued)));
     var scenario =
         new Scenario(
                 row,
                 name,
-                trial -> orderThenPay(trial, store),
+                trial -> orderThenPay(trial, store, queued),
                 components,
                 Scenario.Pacing.TRIAL_RATE)
             .withReader("page", store::showStock);
@@ -164,7 +171,7 @@ final class SeparateCheckScenarios {
   }
 
   /** No two requests overlap. In a contended trial, both customers order before either pays. */
-  private static void orderThenPay(Trial trial, Preorders store) {
+  private static void orderThenPay(Trial trial, Preorders store, boolean queued) {
     trial.call(BACK, "offer", trial.buildRequest());
     for (int customerCount : trial.isContended() ? List.of(2) : List.of(1, 1)) {
       List<Document> orders =
@@ -177,6 +184,9 @@ final class SeparateCheckScenarios {
               .limit(customerCount)
               .filter(Document::isAccepted)
               .toList();
+      if (queued) {
+        trial.waitForTasks(orders.size());
+      }
       orders.forEach(
           order ->
               trial.call(BACK, "pay", trial.buildRequest().with("order", order.getLong("order"))));

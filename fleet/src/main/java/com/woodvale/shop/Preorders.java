@@ -90,13 +90,23 @@ public enum Preorders {
     return Document.of("status", "offered");
   }
 
-  public Document placeOrder(Shop shop, Document request) {
+  public void storeOrder(Shop shop, Document order) {
+    saveOrder(shop, order.getLong("order"), order.getLong("amount"));
+  }
+
+  /** If {@code queued}, a consumer stores the order. */
+  public Document placeOrder(Shop shop, Document request, boolean queued) {
     if (readStock(shop, request.getId()) < 1) {
       return SOLD_OUT;
     }
     shop.consultPeers(request);
     long orderId = shop.redis().increment(shop.getSharedKey("sequence", "order"));
-    saveOrder(shop, orderId, request.getLong("amount"));
+    Document order = request.with("order", orderId);
+    if (queued) {
+      shop.publishMessage(order);
+    } else {
+      storeOrder(shop, order);
+    }
     return Document.of("order", orderId);
   }
 

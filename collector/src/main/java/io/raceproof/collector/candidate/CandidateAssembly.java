@@ -63,7 +63,8 @@ final class CandidateAssembly {
                 keys.add(
                     new LookupKey(
                         LookupKey.Kind.TRACE, trace.traceId(), 0, offer.witness().startMicros())));
-    for (TraceClosure.Link link : closure.getLinks()) {
+    for (TraceClosure.Link link :
+        Stream.concat(closure.getLinks().stream(), closure.getCheckLinks().stream()).toList()) {
       long nearMicros = link.event().position().startMicros();
       long fromMicros = link.isDelivery() && !link.resolved() ? 0 : nearMicros;
       keys.add(new LookupKey(LookupKey.Kind.MESSAGE, link.messageId(), fromMicros, nearMicros));

@@ -5,12 +5,16 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * The events fetched for one witness, and the bounded closure of its two traces over message links
@@ -20,6 +24,7 @@ final class TraceClosure {
   private static final int MAX_TRACE_COUNT = 24;
   private static final int MAX_MESSAGE_COUNT = 64;
   private static final int MAX_DELIVERY_COUNT = 4;
+  private static final int MAX_CHECK_MESSAGE_COUNT = 12;
 
   /** One message of an event in the closure, and whether the other side's event was found. */
   record Link(long messageId, Event event, boolean resolved) {
@@ -33,6 +38,8 @@ final class TraceClosure {
   private final Map<Long, List<Event>> eventsByMessage = new HashMap<>();
   private final List<Long> traceIds = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
+  private final Set<Long> relatedTraceIds = new LinkedHashSet<>();
+  private final List<Link> checkLinks = new ArrayList<>();
 
   TraceClosure(Witness witness) {
     this.witness = witness;
@@ -64,8 +71,7 @@ final class TraceClosure {
 
   /** Returns the witness's related traces that are outside the closure. */
   List<Trace> listRelatedTraces() {
-    return witness.relatedTraceIds().stream()
-        .distinct()
+    return relatedTraceIds.stream()
         .filter(id -> !traceIds.contains(id))
         .map(this::getTrace)
         .toList();
@@ -75,6 +81,11 @@ final class TraceClosure {
     return links;
   }
 
+  /** Returns the messages of the related checks. They are looked up, but never waited for. */
+  List<Link> getCheckLinks() {
+    return checkLinks;
+  }
+
   private Trace getTrace(long traceId) {
     return new Trace(traceId, List.copyOf(eventsByTrace.getOrDefault(traceId, Map.of()).values()));
   }
@@ -82,6 +93,7 @@ final class TraceClosure {
   private void computeClosure() {
     traceIds.clear();
     links.clear();
+    computeRelatedTraces();
     includeTrace(witness.first().traceId());
     includeTrace(witness.second().traceId());
     for (int index = 0; index < traceIds.size(); index++) {
@@ -90,12 +102,50 @@ final class TraceClosure {
           if (links.size() == MAX_MESSAGE_COUNT) {
             return;
           }
-          List<Event> counterparts = findCounterparts(event, message.messageId());
-          links.add(new Link(message.messageId(), event, !counterparts.isEmpty()));
-          counterparts.forEach(counterpart -> includeTrace(counterpart.position().traceId()));
+          links.add(followMessage(event, message, this::includeTrace));
         }
       }
     }
+  }
+
+  /**
+   * Two writes at one site may each follow a check in another trace. The workflow of that check
+   * then includes its publisher and its deliveries.
+   */
+  private void computeRelatedTraces() {
+    checkLinks.clear();
+    relatedTraceIds.clear();
+    relatedTraceIds.addAll(witness.relatedTraceIds());
+    if (witness.anomaly() != Anomaly.NONE
+        || witness.signature().firstSiteId() != witness.signature().secondSiteId()) {
+      return;
+    }
+    List<Event> events =
+        witness.relatedTraceIds().stream()
+            .map(this::getTrace)
+            .filter(this::isCheck)
+            .flatMap(trace -> trace.events().stream())
+            .toList();
+    for (Event event : events) {
+      for (MessageLink message : event.messages()) {
+        if (checkLinks.size() < MAX_CHECK_MESSAGE_COUNT) {
+          checkLinks.add(followMessage(event, message, relatedTraceIds::add));
+        }
+      }
+    }
+  }
+
+  private boolean isCheck(Trace trace) {
+    return trace.events().stream()
+        .flatMap(event -> event.accesses().stream())
+        .noneMatch(
+            access -> access.type().isWrite() && access.resource().hashKey() == witness.keyHash());
+  }
+
+  private Link followMessage(Event event, MessageLink message, LongConsumer traceIdConsumer) {
+    List<Event> found = findCounterparts(event, message.messageId());
+    found.forEach(counterpart -> traceIdConsumer.accept(counterpart.position().traceId()));
+    return new Link(message.messageId(), event, !found.isEmpty());
   }
 
   private void includeTrace(long traceId) {
