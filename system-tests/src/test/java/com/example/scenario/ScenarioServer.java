@@ -13,6 +13,11 @@ public final class ScenarioServer {
     void runScenario(String scenario, String key) throws Exception;
   }
 
+  /** Makes the response 409. */
+  public static final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
   private ScenarioServer() {}
 
   public static void startServer(int port, Handler handler) throws IOException {
@@ -27,8 +32,13 @@ public final class ScenarioServer {
         exchange -> {
           try (exchange) {
             String[] path = exchange.getRequestURI().getPath().split("/", -1);
-            handler.runScenario(path[1], path[1] + ":" + path[2]);
-            exchange.sendResponseHeaders(204, -1);
+            int status = 204;
+            try {
+              handler.runScenario(path[1], path[1] + ":" + path[2]);
+            } catch (Refusal refusal) {
+              status = 409;
+            }
+            exchange.sendResponseHeaders(status, -1);
           } catch (Exception e) {
             System.getLogger("scenarios").log(System.Logger.Level.ERROR, "the scenario failed", e);
             throw new IOException(e);

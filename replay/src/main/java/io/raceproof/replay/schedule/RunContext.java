@@ -19,6 +19,7 @@ public record RunContext(
     Seed seed,
     OutsideOrder outsideOrder,
     Counterparts counterparts,
+    PlaceholderExperiment placeholders,
     boolean recordedBuild) {
   public RunContext withSeed(Seed replacement) {
     return new RunContext(
@@ -42,6 +43,13 @@ public record RunContext(
     Seed seed = stores.deriveSeed(plan.recording().listTraces(), plan.liveSet()::contains);
     testbed.startProcesses(plan.liveSet().getOrigins());
     return new RunContext(
-        testbed, stores, plan, seed, new OutsideOrder(plan), new Counterparts(plan), recordedBuild);
+        testbed,
+        stores,
+        plan,
+        seed,
+        new OutsideOrder(plan),
+        new Counterparts(plan),
+        new PlaceholderExperiment(),
+        recordedBuild);
   }
 }

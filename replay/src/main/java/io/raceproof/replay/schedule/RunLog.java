@@ -10,6 +10,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.sandbox.testbed.Gate;
+import io.raceproof.stores.api.UnknownRead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +34,7 @@ final class RunLog {
 
   private final Map<String, Event> waitingCalls = new HashMap<>();
   private ActorSet actors;
+  private List<UnknownRead> unknownReads = List.of();
 
   RunLog(ActorSet actors, Counterparts counterparts) {
     this.counterparts = counterparts;
@@ -198,5 +200,13 @@ final class RunLog {
     return attempt.operation().request().equals(command.operation().request())
         || (attempt.accesses().stream().anyMatch(access -> access.type() == AccessType.FAILED_CLAIM)
             && Events.conflict(attempt, command));
+  }
+
+  List<UnknownRead> getUnknownReads() {
+    return unknownReads;
+  }
+
+  void setUnknownReads(List<UnknownRead> reads) {
+    unknownReads = reads;
   }
 }

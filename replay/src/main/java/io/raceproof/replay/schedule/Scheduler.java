@@ -9,6 +9,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,20 +31,37 @@ public final class Scheduler {
   public static RunResult executeSchedule(
       RunContext context, Schedule schedule, boolean captureStates) throws IOException {
     boolean fresh = context.testbed().hasFreshProcesses();
+    int experimentCount = 0;
     while (true) {
       try {
-        return executeRun(
-            context,
-            schedule,
-            captureStates,
-            new RunLog(context.plan().actors(), context.counterparts()));
+        RunLog log = createLog(context);
+        RunResult result = executeRun(context, schedule, captureStates, log, List.of());
+        List<Placeholder> untested =
+            context.placeholders().listUntested(result.run().steps(), log.getUnknownReads());
+        if (untested.isEmpty()
+            || schedule.mode() == Schedule.Mode.FIDELITY
+            || ++experimentCount > 1) {
+          return result;
+        }
+        context.seed().resetStores();
+        context
+            .placeholders()
+            .testPlaceholders(
+                result.run(),
+                untested,
+                context.stores().snapshotState(),
+                entries -> executeRun(context, schedule, false, createLog(context), entries));
       } catch (UnmeasuredCallException e) {
         measureArguments(context, schedule, e.getCall());
-        if (fresh) {
-          context.testbed().restartProcesses();
-        }
+      }
+      if (fresh) {
+        context.testbed().restartProcesses();
       }
     }
+  }
+
+  private static RunLog createLog(RunContext context) {
+    return new RunLog(context.plan().actors(), context.counterparts());
   }
 
   /**
@@ -52,9 +70,9 @@ public final class Scheduler {
    */
   private static void measureArguments(RunContext context, Schedule schedule, RunStep call)
       throws IOException {
-    RunLog log = new RunLog(context.plan().actors(), context.counterparts());
+    RunLog log = createLog(context);
     try {
-      executeRun(context, schedule.withPerturbation(Perturbation.ALL), false, log);
+      executeRun(context, schedule.withPerturbation(Perturbation.ALL), false, log, List.of());
     } catch (SandboxException unanswered) {
       // The run only has to reach the call.
     }
@@ -65,8 +83,16 @@ public final class Scheduler {
   }
 
   private static RunResult executeRun(
-      RunContext context, Schedule schedule, boolean captureStates, RunLog log) throws IOException {
+      RunContext context,
+      Schedule schedule,
+      boolean captureStates,
+      RunLog log,
+      List<StoreState.Entry> replacements)
+      throws IOException {
     context.seed().resetStores();
+    for (StoreState.Entry entry : replacements) {
+      context.stores().replaceEntry(entry);
+    }
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
       MoveFinder finder = new MoveFinder(context, schedule, log);
@@ -106,16 +132,20 @@ public final class Scheduler {
               .seed()
               .resolveAccesses(log.getCompletedSteps().stream().map(RunStep::event).toList()));
       List<RunStep> steps = List.copyOf(log.getCompletedSteps());
-      Verdict.Inconclusive doubt =
+      List<UnknownRead> reads =
           context.seed().findUnknownReads(steps.stream().map(RunStep::event).toList()).stream()
               .filter(read -> !read.incidental())
               .filter(
                   read ->
                       context.recordedBuild()
                           || !isNewKey(context.plan(), read.resource().withoutField(), steps))
-              .findFirst()
-              .map(read -> createDoubt(read, steps))
-              .orElse(finder.getDoubt());
+              .sorted(Comparator.comparing(read -> !read.placeholders().isEmpty()))
+              .toList();
+      log.setUnknownReads(reads);
+      Verdict.Inconclusive doubt =
+          reads.isEmpty() || context.placeholders().isCleared(steps, reads)
+              ? finder.getDoubt()
+              : createDoubt(reads.get(0), steps);
       return new RunResult(
           new Run(schedule.actorOrder(), steps, context.stores().snapshotState()),
           log.listOperations(),

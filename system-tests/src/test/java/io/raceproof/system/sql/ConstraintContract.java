@@ -9,8 +9,11 @@ import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +75,56 @@ abstract class ConstraintContract extends SeedingContract {
 
     assertThat(listDoubts(constraints, INSERT))
         .containsExactly("table notes has TRIGGER (guard) in production, but not in the sandbox");
+  }
+
+  @Test
+  void indexesOfPartitionsAreDescribed() throws SQLException {
+    Assumptions.assumeTrue(product.equals("postgresql"));
+    execute(
+        production,
+        "CREATE TABLE claims (region INT, customer_id INT) PARTITION BY LIST (region)",
+        "CREATE TABLE east PARTITION OF claims FOR VALUES IN (1)",
+        "CREATE TABLE west PARTITION OF claims DEFAULT",
+        "CREATE UNIQUE INDEX ON east (customer_id)");
+    SchemaConstraints one = readConstraints();
+    execute(production, "CREATE UNIQUE INDEX ON west (customer_id)");
+    SchemaConstraints both = readConstraints();
+    execute(production, "DROP TABLE claims");
+
+    assertThat(one.byTable().get("claims"))
+        .containsExactly("INDIRECT UNIQUE (customer_id) on partition east");
+    assertThat(both.byTable().get("claims"))
+        .containsExactly("INDIRECT UNIQUE (customer_id) on every partition");
+  }
+
+  @Test
+  void triggerThatTheUserCannotSeeRaisesADoubt() throws Exception {
+    Assumptions.assumeFalse(product.equals("postgresql"));
+    execute(
+        production,
+        "CREATE TRIGGER guard BEFORE INSERT ON notes FOR EACH ROW SET NEW.body = 'b'",
+        "CREATE USER app",
+        "GRANT SELECT, INSERT ON shop.* TO app");
+    SchemaConstraints hidden = readConstraintsAs("app");
+    execute(production, "GRANT TRIGGER ON shop.* TO app");
+    SchemaConstraints visible = readConstraintsAs("app");
+    execute(production, "DROP TRIGGER guard", "DROP USER app");
+
+    assertThat(listDoubts(hidden, INSERT))
+        .singleElement()
+        .asString()
+        .contains("whether a trigger guards table notes");
+    assertThat(listDoubts(visible, INSERT))
+        .singleElement()
+        .asString()
+        .contains("has TRIGGER (guard) in production");
+    assertThat(listDoubts(visible, "UPDATE stock SET quantity = 3 WHERE id = 7")).isEmpty();
+  }
+
+  private SchemaConstraints readConstraintsAs(String user) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(productionUrl, user, "")) {
+      return ConstraintReader.readConstraints(connection, identity, "");
+    }
   }
 
   @Test

@@ -43,6 +43,11 @@ abstract class SeedingContract extends RecordingContract {
         "SELECT sum(CASE WHEN status = 'open' THEN amount ELSE -amount END) AS total FROM orders WHERE customer_id = 5",
         "SELECT count(*) FROM customers WHERE id = 5 AND joined_at > now() - INTERVAL '40' YEAR",
         "SELECT count(*) FROM orders WHERE customer_id = 5; SELECT * FROM orders WHERE customer_id = 5 ORDER BY id LIMIT 1",
+        "SELECT avg(quantity) FROM stock",
+        "SELECT quantity FROM stock WHERE id = 7; SELECT count(*), avg(quantity) FROM stock",
+        "SELECT id FROM customers WHERE email = 'ANN@shop'; SELECT * FROM customers WHERE email = 'ann@shop'",
+        "SELECT count(*) FROM stock WHERE sku = 'a'; SELECT count(id) FROM stock WHERE sku = 'A'",
+        "INSERT INTO notes VALUES (5, 'bob'); SELECT * FROM notes WHERE body = 'Bob'",
         "SELECT max(amount) FROM orders WHERE customer_id = 5",
         "SELECT EXISTS (SELECT 1 FROM orders WHERE customer_id = 5) AS found",
         "SELECT count(*) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE c.email = 'ann@shop'",
@@ -173,6 +178,27 @@ abstract class SeedingContract extends RecordingContract {
             "INCREMENT stock:id=7 quantity",
             "APPEND " + keys.get(1),
             "APPEND orders:customer_id=5");
+  }
+
+  @Test
+  void tokenThatOthersPassedOnIsSeededOnce() throws Exception {
+    List<Event> recorded = new ArrayList<>();
+    for (int token : List.of(11, 13)) {
+      execute(
+          production,
+          "DELETE FROM stock",
+          "INSERT INTO stock VALUES (" + token + ", 'T" + token + "', 0, 0)");
+      recorded.addAll(
+          recordRequest(
+              production,
+              "SELECT id FROM stock LIMIT 1",
+              "DELETE FROM stock WHERE id = " + token,
+              "INSERT INTO stock VALUES (" + (token + 1) + ", 'U" + token + "', 0, 0)"));
+    }
+
+    deriveSeed(recorded);
+    assertThat(describeResults(recordRequest(sandbox, "SELECT id FROM stock")))
+        .containsExactly("(id=11)");
   }
 
   @Test

@@ -49,6 +49,7 @@ public abstract class SqlFixture {
   final String product;
   JdbcRecorder recorder;
   StoreSet sandboxStores;
+  String productionUrl;
   Connection production;
   Connection sandbox;
   SqlIdentity identity;
@@ -67,7 +68,8 @@ public abstract class SqlFixture {
     identity = LocalServers.createIdentity(product);
     productionStores = createStores(directory);
     sandboxStores = createStores(directory);
-    production = JdbcRecorder.openConnection(LocalServers.startDatabase(productionStores, product));
+    productionUrl = LocalServers.startDatabase(productionStores, product);
+    production = JdbcRecorder.openConnection(productionUrl);
     sandbox = JdbcRecorder.openConnection(LocalServers.startDatabase(sandboxStores, product));
   }
 

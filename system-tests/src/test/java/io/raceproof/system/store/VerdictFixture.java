@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Sends each scenario one pair of concurrent requests, which must be enough for its verdict. */
 abstract class VerdictFixture extends ServiceFixture {
@@ -23,20 +24,21 @@ abstract class VerdictFixture extends ServiceFixture {
   final void sendRequests(List<String> scenarios, int concurrentCount) {
     assertThat(
             scenarios.stream()
-                .map(
-                    scenario ->
-                        URI.create(
-                            "http://127.0.0.1:" + servicePort + "/" + scenario + "/" + ENTITY_ID))
-                .map(
-                    uri ->
-                        HttpRequest.newBuilder(uri)
-                            .POST(HttpRequest.BodyPublishers.noBody())
-                            .build())
-                .flatMap(request -> Collections.nCopies(concurrentCount, request).stream())
-                .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+                .flatMap(scenario -> Collections.nCopies(concurrentCount, scenario).stream())
+                .map(scenario -> sendRequest(scenario, ENTITY_ID))
                 .toList())
-        .map(response -> response.join().statusCode())
+        .map(CompletableFuture::join)
         .containsOnly(204);
+  }
+
+  /** Returns the response's status. */
+  final CompletableFuture<Integer> sendRequest(String scenario, int id) {
+    URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id);
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .thenApply(HttpResponse::statusCode);
   }
 
   static List<String> listFixedTwins(List<String> bugs) {
@@ -72,7 +74,7 @@ abstract class VerdictFixture extends ServiceFixture {
         .valueStream()
         .filter(finding -> finding.required("state").asText().equals(state))
         .flatMap(finding -> finding.required("resources").valueStream().limit(1))
-        .map(key -> key.asText().split(":", 2)[0].replace('_', '-'))
+        .map(key -> key.asText().split(":", 2)[0].replaceFirst("^t_", "").replace('_', '-'))
         .toList();
   }
 }

@@ -354,7 +354,12 @@ public final class StoreSet implements Closeable {
         names.renameResource(root, read.resource()),
         read.incidental(),
         read.reason(),
-        read.remedy());
+        read.remedy(),
+        read.placeholders().stream()
+            .map(
+                each ->
+                    new Placeholder(names.renameResource(root, each.cell()), each.alternatives()))
+            .toList());
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */

@@ -2,6 +2,7 @@ package io.raceproof.stores.api;
 
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
+import java.util.List;
 
 /**
  * A command of a sandbox run whose result depended on state that the recording does not reveal.
@@ -11,6 +12,18 @@ import io.raceproof.protocol.event.Resource;
  *     and its matches are in the seed
  * @param reason a sentence for an inconclusive verdict
  * @param remedy the action that would make the state known
+ * @param placeholders all unknown cells that the command read; empty if no experiment can show that
+ *     they decide nothing
  */
 public record UnknownRead(
-    EventId command, Resource resource, boolean incidental, String reason, String remedy) {}
+    EventId command,
+    Resource resource,
+    boolean incidental,
+    String reason,
+    String remedy,
+    List<Placeholder> placeholders) {
+  public UnknownRead(
+      EventId command, Resource resource, boolean incidental, String reason, String remedy) {
+    this(command, resource, incidental, reason, remedy, List.of());
+  }
+}

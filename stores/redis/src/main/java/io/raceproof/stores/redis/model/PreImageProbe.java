@@ -36,6 +36,11 @@ public final class PreImageProbe {
           "ZREMRANGEBYSCORE",
           "ZREMRANGEBYRANK");
   private static final Set<String> INDEX_RANGES = Set.of("LRANGE", "ZRANGE", "ZREVRANGE");
+  private static final Set<String> POPS =
+      Set.of(
+          ("LPOP RPOP BLPOP BRPOP LMPOP BLMPOP LMOVE BLMOVE RPOPLPUSH BRPOPLPUSH SPOP "
+                  + "ZPOPMIN ZPOPMAX BZPOPMIN BZPOPMAX ZMPOP BZMPOP")
+              .split(" ", -1));
   private static final Bytes SCRIPT =
       Bytes.ofUtf8(
           """
@@ -67,8 +72,8 @@ public final class PreImageProbe {
 
   /** Whether the reply to {@code command} depends on values that it does not reveal. */
   public static boolean isOpaqueRead(RedisCommand command) {
-    // In another order, a peek returns the element behind the recorded one.
-    if (isPeek(command)) {
+    // In another order, a peek or pop returns the element behind the recorded one.
+    if (isPeek(command) || POPS.contains(command.name())) {
       return true;
     }
     CommandSpec spec = CommandTable.findSpec(command);
@@ -107,6 +112,17 @@ public final class PreImageProbe {
   public static @Nullable RedisCommand createTtlProbe(RedisCommand command) {
     List<Bytes> keys = CommandTable.findKeys(command);
     return keys.isEmpty() ? null : RedisCommand.of("PTTL", keys.get(0));
+  }
+
+  /** Whether {@code reply} shows that {@code key} existed, but not its whole content. */
+  public static boolean isTruncated(RedisValue reply, Bytes key) {
+    return reply.asList().stream()
+        .map(RedisValue::asList)
+        .anyMatch(
+            parts ->
+                parts.get(0).asBytes().equals(key)
+                    && parts.get(3).asLong() > 0
+                    && parts.get(4).asLong() == 0);
   }
 
   /** Returns the reads that a probe's reply amounts to. */

@@ -159,6 +159,20 @@ public final class RedisClassifier {
     return access.type() == type && access.resource().equals(resource);
   }
 
+  public static boolean isWrite(KeyEffect effect) {
+    AccessType type = findAccessType(effect);
+    return type != null && type.isWrite();
+  }
+
+  /** Whether {@code effect} removes an element that the server chose. */
+  public static boolean isPop(KeyEffect effect) {
+    return effect instanceof KeyEffect.ListPop
+        || (effect instanceof KeyEffect.CellAccess cell
+            && (cell.keyType() == KeyType.SET || cell.keyType() == KeyType.ZSET)
+            && cell.type() == AccessType.UPDATE
+            && cell.after().equals(Cell.ABSENT));
+  }
+
   /** Returns null for an effect that does not access the content of its key. */
   public static @Nullable AccessType findAccessType(KeyEffect effect) {
     if (effect instanceof KeyEffect.CellAccess cell) {

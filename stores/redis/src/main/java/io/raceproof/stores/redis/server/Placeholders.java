@@ -15,6 +15,8 @@ final class Placeholders {
 
   static final Bytes VALUE = Bytes.ofUtf8(PREFIX + ">");
 
+  static final List<String> ALTERNATIVES = List.of("808000001", "1");
+
   private Placeholders() {}
 
   static Bytes createName(KeyType type, int index) {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
@@ -12,6 +13,7 @@ import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisIdentity;
+import io.raceproof.stores.redis.model.RedisPoll;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
@@ -57,6 +59,10 @@ record RedisEvent(
 
   List<KeyEffect> findEffectsWithPreImage() {
     List<KeyEffect> effects = new ArrayList<>(PreImageProbe.parseReply(hints.preImage()));
+    // The pre-image of a pop that had to wait shows the time before its element arrived.
+    if (isBlockingPoll() && reply != null && !reply.isNil()) {
+      effects.removeIf(effect -> effect instanceof KeyEffect.Existence key && !key.exists());
+    }
     if (hints.ttlMillis() > 0) {
       CommandTable.findKeys(request.commands().get(0)).stream()
           .limit(1)
@@ -64,6 +70,20 @@ record RedisEvent(
     }
     effects.addAll(findEffects());
     return effects;
+  }
+
+  /** A blocking pop executes at the end of its wait. */
+  long estimateExecutionMicros() {
+    Position position = event.position();
+    return isBlockingPoll()
+        ? position.endMicros()
+        : (position.startMicros() + position.endMicros()) / 2;
+  }
+
+  private boolean isBlockingPoll() {
+    RedisPoll poll =
+        request.transaction() ? null : RedisPoll.parseCommand(request.commands().get(0));
+    return poll != null && poll.timeoutIndex() >= 0;
   }
 
   /** Passes each command that the server executed, with its own reply. */

@@ -7,6 +7,7 @@ import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,11 +33,22 @@ final class SeedDerivation {
   static Map<DatabaseKey, KeyImage> deriveImages(
       List<RedisEvent> replayed, List<RedisEvent> others) {
     SeedDerivation derivation = new SeedDerivation();
-    List<Observation> observations = listObservations(replayed);
+    List<RedisEvent> ordered =
+        replayed.stream()
+            .sorted(Comparator.comparingLong(RedisEvent::estimateExecutionMicros))
+            .toList();
+    CollectionCut cut = new CollectionCut(ordered);
+    List<Observation> observations =
+        listObservations(ordered).stream()
+            .filter(observation -> !cut.excludes(observation.command, observation.effect))
+            .toList();
     groupByKey(observations).forEach(derivation::applyLeadingReads);
     observations.forEach(derivation::applyObservation);
     long cutMicros = replayed.isEmpty() ? 0 : replayed.get(0).event().position().startMicros();
-    groupByKey(listObservations(others))
+    groupByKey(
+            listObservations(others).stream()
+                .filter(observation -> !cut.isPopped(observation.getKey()))
+                .toList())
         .forEach((key, group) -> derivation.applyOtherTraces(key, group, cutMicros));
     return derivation.images;
   }
@@ -151,8 +163,7 @@ final class SeedDerivation {
     }
 
     boolean isWrite() {
-      AccessType type = RedisClassifier.findAccessType(effect);
-      return type != null && type.isWrite();
+      return RedisClassifier.isWrite(effect);
     }
   }
 }

@@ -1,10 +1,14 @@
 package io.raceproof.stores.redis.server;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.KeyType;
+import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisIdentity;
 import io.raceproof.stores.redis.model.RedisRequest;
@@ -12,6 +16,7 @@ import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import io.raceproof.stores.redis.server.KeyKnowledge.Dependence;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -121,7 +126,40 @@ final class UnknownReadFinder {
                 + " read a part of "
                 + resource.key()
                 + " that the recording does not reveal",
-            WAIT_FOR_WITNESS));
+            WAIT_FOR_WITNESS,
+            listPlaceholders(event, key)));
+  }
+
+  /** The previous value of a key that the requests write is a state of the race itself. */
+  private List<Placeholder> listPlaceholders(RedisEvent event, Bytes key) {
+    if (recordedByRequest.values().stream()
+        .flatMap(List::stream)
+        .flatMap(recorded -> recorded.findEffects().stream())
+        .anyMatch(effect -> effect.key().equals(key) && RedisClassifier.isWrite(effect))) {
+      return List.of();
+    }
+    Resource resource = event.getResource(key);
+    List<Placeholder> placeholders = new ArrayList<>();
+    for (KeyEffect effect :
+        event.findEffects().stream().filter(each -> each.key().equals(key)).toList()) {
+      if (!(effect instanceof KeyEffect.CellAccess read
+          && read.type() == AccessType.READ
+          && (read.field() == null || read.keyType() == KeyType.HASH))) {
+        return List.of();
+      }
+      Bytes field = read.field();
+      if (field == null
+          || !images
+              .getOrDefault(event.qualifyKey(key), new KeyImage())
+              .getField(field)
+              .isExact()) {
+        placeholders.add(
+            new Placeholder(
+                new Resource(resource.store(), resource.key(), field == null ? "" : field.toUtf8()),
+                Placeholders.ALTERNATIVES));
+      }
+    }
+    return placeholders;
   }
 
   private KeyKnowledge getKnowledge(RedisEvent event, Bytes key) {

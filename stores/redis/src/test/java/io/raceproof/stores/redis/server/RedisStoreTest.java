@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedisStoreTest {
@@ -192,6 +193,51 @@ class RedisStoreTest {
     assertThat(new RedisDriver().describeResult(client.recordRequest(unlock, false)))
         .isEqualTo("1");
     assertThat(seed.findUnknownReads(client.takeEvents())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RPUSH mutex, BLPOP mutex 1, LLEN",
+    "RPUSH mutex, LPOP mutex, LLEN",
+    "SADD mutex, SPOP mutex, SCARD",
+    "ZADD mutex 1, ZPOPMIN mutex, ZCARD"
+  })
+  void seedsOneTokenOfAMutexThatOthersPassedOn(String release, String acquire, String count)
+      throws IOException {
+    for (boolean withPreImage : List.of(true, false)) {
+      client.sendCommand("FLUSHALL");
+      for (int traceId = 1; traceId <= 2; traceId++) {
+        client.switchTrace(traceId);
+        client.sendCommand(release + " token" + traceId);
+        client.recordRequest(RedisRequest.of(RecordingClient.parseCommand(acquire)), withPreImage);
+        client.recordCommand("SET balance 5");
+      }
+      Seed seed = resetToRecording();
+
+      assertThat(new RedisDriver().describeResult(client.recordCommand(acquire)))
+          .contains("token1");
+      if (withPreImage) {
+        assertThat(client.sendCommand(count + " mutex")).isEqualTo("0");
+        assertThat(seed.findUnknownReads(client.takeEvents())).isEmpty();
+      } else {
+        assertThat(new RedisDriver().describeResult(client.recordCommand(acquire)))
+            .doesNotContain("token");
+        assertThat(seed.findUnknownReads(client.takeEvents())).anyMatch(read -> !read.incidental());
+      }
+    }
+  }
+
+  @Test
+  void seedsBothTokensThatWereHeldTogether() throws IOException {
+    client.sendCommand("RPUSH permits a b");
+    client.recordCommand("LPOP permits");
+    client.switchTrace(2);
+    client.recordCommand("LPOP permits");
+    client.switchTrace(1);
+    client.recordCommand("RPUSH permits a");
+
+    resetToRecording();
+    assertThat(client.sendCommand("LRANGE permits 0 -1")).isEqualTo("[a, b]");
   }
 
   @Test

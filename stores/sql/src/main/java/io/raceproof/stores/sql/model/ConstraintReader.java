@@ -3,16 +3,21 @@ package io.raceproof.stores.sql.model;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.config.Glob;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -25,13 +30,32 @@ public final class ConstraintReader {
   private static final int MAX_DEFINITION_LENGTH = 100;
   private static final int MYSQL_UNKNOWN_TABLE = 1109;
 
+  /**
+   * A condition on {@code pg_attribute}. PostgreSQL 11 lacks the column {@code
+   * collisdeterministic}.
+   */
+  public static final String POSTGRESQL_IGNORES_CASE =
+      """
+      (atttypid IN (SELECT oid FROM pg_type WHERE typname = 'citext') OR attcollation IN (
+        SELECT oid FROM pg_collation l WHERE oid >= 16384 AND to_jsonb(l) ->> 'collisdeterministic' = 'false'))
+      """;
+
+  private static final String POSTGRESQL_CHILD_QUERY =
+      """
+      WITH RECURSIVE tree (root, child) AS (
+        SELECT inhparent, inhrelid FROM pg_inherits
+        UNION SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = child)
+      SELECT lower(r.relname), lower(c.relname), c.relispartition, c.relkind = 'r'
+      FROM tree JOIN pg_class r ON r.oid = root JOIN pg_class c ON c.oid = child WHERE c.relkind IN ('r', 'p')
+      """;
+
   // Each query returns a table, a kind, a definition and a trigger's body.
   private static final String POSTGRESQL_QUERY =
       """
       WITH t AS (
         SELECT c.oid, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE relkind IN ('r', 'p') AND NOT relispartition
-          AND (nspname = ? OR nspname = ANY (current_schemas(false))))
+        WHERE relkind IN ('r', 'p')
+          AND (relispartition OR nspname = ? OR nspname = ANY (current_schemas(false))))
       SELECT relname, '', '', '' FROM t
       UNION ALL
       SELECT relname, 'UNIQUE', regexp_replace(pg_get_indexdef(indexrelid), '^.* USING \\w+ ', ''), ''
@@ -47,7 +71,11 @@ public final class ConstraintReader {
       SELECT relname, 'TRIGGER', tgname::text, prosrc
       FROM t JOIN pg_trigger ON tgrelid = t.oid JOIN pg_proc p ON p.oid = tgfoid
       WHERE NOT tgisinternal AND tgenabled <> 'D'
-      """;
+      UNION ALL
+      SELECT relname, 'COLLATION', attname || ' ignores case', ''
+      FROM t JOIN pg_attribute ON attrelid = t.oid WHERE NOT attisdropped AND
+      """
+          + POSTGRESQL_IGNORES_CASE;
   private static final List<String> MYSQL_QUERIES =
       List.of(
           """
@@ -73,6 +101,11 @@ public final class ConstraintReader {
           FROM information_schema.referential_constraints WHERE constraint_schema = ?
           """,
           """
+          SELECT table_name, 'COLLATION', concat(column_name, ' respects case'), '' FROM information_schema.columns
+          JOIN information_schema.tables USING (table_schema, table_name)
+          WHERE table_schema = ? AND table_type = 'BASE TABLE' AND data_type LIKE '%char' AND collation_name NOT LIKE '%ci'
+          """,
+          """
           SELECT event_object_table, 'TRIGGER', trigger_name, action_statement
           FROM information_schema.triggers WHERE event_object_schema = ?
           """);
@@ -93,10 +126,26 @@ public final class ConstraintReader {
   private static final Pattern SEPARATOR = Pattern.compile("[()\\s]+");
   private static final Pattern PADDED_SYMBOL = Pattern.compile(" ?([^\\w ]) ?");
 
+  private static final Pattern EXTENDED_KIND =
+      Pattern.compile(
+          "^("
+              + String.join(
+                  "|",
+                  SchemaConstraints.COLLATION,
+                  SchemaConstraints.INDIRECT,
+                  SchemaConstraints.HIDDEN_TRIGGERS)
+              + ")");
+  private static final Pattern TRIGGER_GRANT =
+      Pattern.compile("GRANT .*\\b(?:ALL PRIVILEGES|TRIGGER)\\b.* ON (\\S+)\\.(\\S+) TO ");
+  private static final Pattern MARIADB_WITH_TRIGGER_NAMES =
+      Pattern.compile("\\b(10\\.11|1[1-9]\\.\\d+)\\.\\d+-MariaDB");
+
   private final Connection connection;
   private final SqlDialect dialect;
   private final String schema;
   private final Map<String, Set<String>> descriptions = new TreeMap<>();
+
+  private final Map<String, Set<String>> triggerWords = new TreeMap<>();
 
   private ConstraintReader(Connection connection, SqlDialect dialect, String schema) {
     this.connection = connection;
@@ -113,12 +162,128 @@ public final class ConstraintReader {
             connection, identity.dialect(), postgresql ? schema : identity.database());
     if (postgresql) {
       reader.addDescriptions(POSTGRESQL_QUERY);
+      reader.mergePartitions();
     } else {
       reader.addMysqlDescriptions();
+      reader.addHiddenTriggers();
     }
+    reader.addTriggerTargets();
     Map<String, List<String>> byTable = new TreeMap<>();
-    reader.descriptions.forEach((table, own) -> byTable.put(table, List.copyOf(own)));
-    return new SchemaConstraints(computeDigest(byTable.toString()), Map.copyOf(byTable));
+    Map<String, List<String>> basicByTable = new TreeMap<>();
+    reader.descriptions.forEach(
+        (table, own) -> {
+          byTable.put(table, List.copyOf(own));
+          basicByTable.put(
+              table, own.stream().filter(EXTENDED_KIND.asPredicate().negate()).toList());
+        });
+    // Stored recordings may have only the first part.
+    return new SchemaConstraints(
+        computeDigest(basicByTable.toString()) + "." + computeDigest(byTable.toString()),
+        Map.copyOf(byTable));
+  }
+
+  /**
+   * A constraint that all partitions have is described without their names, which change with time.
+   */
+  private void mergePartitions() throws SQLException {
+    Map<String, List<String>> leavesByRoot = new TreeMap<>();
+    Set<String> partitions = new TreeSet<>();
+    try (PreparedStatement statement = connection.prepareStatement(POSTGRESQL_CHILD_QUERY)) {
+      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
+      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
+        if (rows.getBoolean(3)) {
+          partitions.add(rows.getString(2));
+        }
+        if (rows.getBoolean(4)) {
+          leavesByRoot
+              .computeIfAbsent(rows.getString(1), unused -> new ArrayList<>())
+              .add(rows.getString(2));
+        }
+      }
+    }
+    leavesByRoot.keySet().retainAll(descriptions.keySet());
+    leavesByRoot.forEach(
+        (root, leaves) -> {
+          Map<String, List<String>> leavesByDescription = new TreeMap<>();
+          for (String leaf : leaves) {
+            descriptions
+                .getOrDefault(leaf, Set.of())
+                .forEach(
+                    description ->
+                        leavesByDescription
+                            .computeIfAbsent(description, unused -> new ArrayList<>())
+                            .add("partition " + leaf));
+          }
+          Set<String> own = getDescriptions(root);
+          leavesByDescription.keySet().removeAll(own);
+          leavesByDescription.forEach(
+              (description, holders) ->
+                  (holders.size() == leaves.size() ? List.of("every partition") : holders)
+                      .forEach(
+                          holder ->
+                              own.add(
+                                  SchemaConstraints.INDIRECT
+                                      + " "
+                                      + description
+                                      + " on "
+                                      + holder)));
+        });
+    descriptions.keySet().removeAll(partitions);
+  }
+
+  /** A trigger fails its statement if it violates a constraint of another table. */
+  private void addTriggerTargets() {
+    Map<String, String> digests = new TreeMap<>();
+    descriptions.forEach((table, own) -> digests.put(table, computeDigest(own.toString())));
+    triggerWords.forEach(
+        (table, words) ->
+            words.stream()
+                .filter(word -> digests.containsKey(word) && !word.equals(table))
+                .forEach(
+                    target ->
+                        getDescriptions(table)
+                            .add(
+                                SchemaConstraints.INDIRECT
+                                    + " constraints "
+                                    + digests.get(target)
+                                    + " on the trigger's table "
+                                    + target)));
+  }
+
+  private Set<String> getDescriptions(String table) {
+    return descriptions.computeIfAbsent(table, unused -> new TreeSet<>());
+  }
+
+  /**
+   * Without the TRIGGER privilege, MySQL lists no trigger, and MariaDB since 10.11 only their
+   * names.
+   */
+  private void addHiddenTriggers() throws SQLException {
+    DatabaseMetaData server = connection.getMetaData();
+    boolean listsNames =
+        MARIADB_WITH_TRIGGER_NAMES.matcher(server.getDatabaseProductVersion()).find();
+    Set<String> grantedTables = new TreeSet<>();
+    try (Statement statement = connection.createStatement()) {
+      for (ResultSet rows = statement.executeQuery("SHOW GRANTS"); rows.next(); ) {
+        Matcher grant = TRIGGER_GRANT.matcher(rows.getString(1).replaceAll("[`\"\\\\]", ""));
+        if (grant.lookingAt() && new Glob(grant.group(1).replace('%', '*')).matches(schema)) {
+          grantedTables.add(grant.group(2).toLowerCase(Locale.ROOT));
+        }
+      }
+    }
+    descriptions.forEach(
+        (table, own) -> {
+          boolean listed =
+              own.stream()
+                  .anyMatch(description -> description.startsWith(SchemaConstraints.TRIGGER));
+          boolean hidden =
+              listed
+                  ? !triggerWords.containsKey(table)
+                  : !(listsNames || grantedTables.contains("*") || grantedTables.contains(table));
+          if (hidden) {
+            own.add(SchemaConstraints.HIDDEN_TRIGGERS);
+          }
+        });
   }
 
   private void addMysqlDescriptions() throws SQLException {
@@ -143,9 +308,8 @@ public final class ConstraintReader {
       statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
       statement.setString(1, schema);
       for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-        Set<String> own =
-            descriptions.computeIfAbsent(
-                rows.getString(1).toLowerCase(Locale.ROOT), unused -> new TreeSet<>());
+        String table = rows.getString(1).toLowerCase(Locale.ROOT);
+        Set<String> own = getDescriptions(table);
         if (!rows.getString(2).isEmpty()) {
           String description =
               rows.getString(2)
@@ -156,6 +320,9 @@ public final class ConstraintReader {
           // The body is a description of its own, because MariaDB hides it from some users.
           String body = requireNonNullElse(rows.getString(4), "");
           if (!body.isEmpty()) {
+            triggerWords
+                .computeIfAbsent(table, unused -> new TreeSet<>())
+                .addAll(List.of(body.toLowerCase(Locale.ROOT).split("\\W+", -1)));
             String code = SqlTemplate.of(body, dialect).bindParameters(List.of()).toString();
             own.add(description + " with body " + computeDigest(normalizeDefinition(code)));
           }

@@ -17,4 +17,25 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
 
   /** Starts the description of another table's foreign key to the table. */
   public static final String REFERENCE = "REFERENCE FROM";
+
+  public static final String TRIGGER = "TRIGGER";
+
+  /** Starts the description of a column that compares text otherwise than the engine's default. */
+  public static final String COLLATION = "COLLATION";
+
+  /** Starts the description of what a partition, or a table that a trigger uses, adds. */
+  public static final String INDIRECT = "INDIRECT";
+
+  /** Describes a table whose triggers, if it has any, the user may not see. */
+  public static final String HIDDEN_TRIGGERS = "HIDDEN TRIGGERS";
+
+  /** Whether the descriptions include collations, indirect constraints and hidden triggers. */
+  public boolean isExtended() {
+    return digest.contains(".");
+  }
+
+  /** Whether {@code other} has this digest, as far as this one goes. */
+  public boolean matchesDigest(SchemaConstraints other) {
+    return other.digest.equals(digest) || other.digest.startsWith(digest + ".");
+  }
 }

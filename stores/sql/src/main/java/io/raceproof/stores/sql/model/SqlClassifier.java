@@ -30,10 +30,15 @@ public final class SqlClassifier {
   private static final int MAX_KEYS_PER_SCAN = 64;
   private static final int MAX_REMEMBERED_READS = 32;
   private final String store;
+
+  /** MySQL's default collations ignore case, so each key is also accessed in its folded form. */
+  private final boolean foldsCase;
+
   private final Deque<Read> reads = new ArrayDeque<>();
 
   public SqlClassifier(String store) {
     this.store = store;
+    foldsCase = store.startsWith("mysql:");
   }
 
   /** Classifies a request whose results are not known yet, without remembering its reads. */
@@ -56,6 +61,13 @@ public final class SqlClassifier {
         listWrittenKeys(execution).stream()
             .limit(MAX_KEYS_PER_SCAN)
             .forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
+      }
+    }
+    if (foldsCase) {
+      for (Access access : List.copyOf(accesses)) {
+        accesses.add(
+            createAccess(
+                SqlValue.foldText(access.resource().key()), access.type(), access.before()));
       }
     }
     return List.copyOf(accesses);
@@ -228,7 +240,9 @@ public final class SqlClassifier {
           predicate.entrySet().stream()
               .anyMatch(
                   term ->
-                      !row.getOrDefault(term.getKey(), term.getValue()).isSameAs(term.getValue()));
+                      !row.getOrDefault(term.getKey(), term.getValue())
+                          .foldCase()
+                          .isSameAs(term.getValue().foldCase()));
       return !contradicts
           && (write.kind() != StatementModel.Kind.UPDATE
               || write.assignments().stream()

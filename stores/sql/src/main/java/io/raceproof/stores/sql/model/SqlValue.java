@@ -1,7 +1,9 @@
 package io.raceproof.stores.sql.model;
 
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -58,6 +60,18 @@ public record SqlValue(Type type, String text) {
       case NUMBER -> text.indexOf('.') < 0 ? text : text.replaceFirst("\\.?0*$", "");
       default -> text;
     };
+  }
+
+  /** Returns a value that is equal for texts that differ only in case or accents. */
+  public SqlValue foldCase() {
+    return type == Type.TEXT ? ofText(foldText(text)) : this;
+  }
+
+  static String foldText(String text) {
+    String lowerCase = text.toLowerCase(Locale.ROOT);
+    return lowerCase.chars().allMatch(character -> character < 0x80)
+        ? lowerCase
+        : Normalizer.normalize(lowerCase, Normalizer.Form.NFD).replaceAll("\\p{M}", "");
   }
 
   /** Whether both values are known and equal. Two NULLs are equal. */

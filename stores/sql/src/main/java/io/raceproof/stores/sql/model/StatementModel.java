@@ -129,7 +129,7 @@ public record StatementModel(
       BALANCE,
       COUNT,
       SUM,
-      /** MIN, MAX or AVG: a single row with that value gives the same result. */
+      /** MIN, MAX or AVG: a row with that value gives the same result, if its type can hold it. */
       REPRESENTATIVE,
       /** True exactly when a row matches. */
       EXISTS,

@@ -8,11 +8,14 @@ import io.raceproof.stores.sql.model.StatementModel.Output.Form;
 import io.raceproof.stores.sql.model.TableScan;
 import io.raceproof.stores.sql.server.Timeline.Visibility;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +26,8 @@ import java.util.stream.Stream;
  */
 final class AggregateRows {
   private static final int MAX_ROW_COUNT = 10_000;
+  private static final Set<Integer> INTEGER_TYPES =
+      Set.of(Types.TINYINT, Types.SMALLINT, Types.INTEGER, Types.BIGINT);
   private final RecordedState state;
   private final BoundStatement query;
   private final List<Output> outputs;
@@ -99,6 +104,11 @@ final class AggregateRows {
     }
     boolean mayGrow = count.isEmpty() && !state.isComplete(scan);
     for (int index = 0; index < values.size(); index++) {
+      if (isFractionOfIntegers(outputs.get(index), values.get(index))) {
+        distributeAverage(
+            outputs.get(index), values.get(index).toNumber().orElseThrow(), members, mayGrow);
+        continue;
+      }
       Row missing = computeMissingCells(outputs.get(index), values.get(index), members);
       Optional<RowHistory> holder =
           members.stream()
@@ -130,6 +140,47 @@ final class AggregateRows {
     return count.isPresent() || (members.isEmpty() && outputs.get(0).form() == Form.EXISTS);
   }
 
+  /** Only an average of integers can be a fraction. */
+  private boolean isFractionOfIntegers(Output output, SqlValue value) {
+    return output.form() == Form.REPRESENTATIVE
+        && output.columns().size() == 1
+        && INTEGER_TYPES.contains(
+            query.scans().get(scanIndex).table().getColumn(output.columns().get(0).name()).type())
+        && value.toNumber().filter(number -> number.stripTrailingZeros().scale() > 0).isPresent();
+  }
+
+  /** Spreads integers over the fewest rows whose average rounds to {@code average}. */
+  private void distributeAverage(
+      Output output, BigDecimal average, List<RowHistory> members, boolean mayGrow) {
+    String column = output.columns().get(0).name();
+    List<BigDecimal> known =
+        members.stream()
+            .flatMap(row -> getCells(row).getValue(column).toNumber().stream())
+            .toList();
+    for (int rowCount = Math.max(members.size(), known.size() + 1);
+        rowCount <= (mayGrow ? MAX_ROW_COUNT : members.size());
+        rowCount++) {
+      BigDecimal divisor = BigDecimal.valueOf(rowCount);
+      BigDecimal total = average.multiply(divisor).setScale(0, RoundingMode.HALF_UP);
+      if (total.divide(divisor, average.scale(), RoundingMode.HALF_UP).compareTo(average) == 0) {
+        while (members.size() < rowCount) {
+          members.add(addMember());
+        }
+        List<RowHistory> unknown =
+            members.stream().filter(row -> !getCells(row).getValue(column).isKnown()).toList();
+        BigDecimal remainder =
+            total.subtract(known.stream().reduce(BigDecimal.ZERO, BigDecimal::add));
+        for (int index = 0; index < unknown.size(); index++) {
+          BigDecimal share =
+              remainder.divide(BigDecimal.valueOf(unknown.size() - index), 0, RoundingMode.FLOOR);
+          unknown.get(index).addPlaceholders(createCells(output, SqlValue.ofNumber(share)));
+          remainder = remainder.subtract(share);
+        }
+        return;
+      }
+    }
+  }
+
   private Stream<RowHistory> streamMembers(Visibility existence) {
     BoundScan scan = query.scans().get(scanIndex);
     return state
@@ -138,7 +189,9 @@ final class AggregateRows {
             row ->
                 row.getExistence(query) == existence
                     && scan.matches(getCells(row))
-                    && getCells(row).includes(groupCells.get(scanIndex)));
+                    && scan.table()
+                        .foldRow(getCells(row))
+                        .includes(scan.table().foldRow(groupCells.get(scanIndex))));
   }
 
   /** Returns the cells that one more row needs for {@code output} to equal {@code value}. */

@@ -113,7 +113,7 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
                               }
                               if (narrower.operator() == Operator.EQUAL) {
                                 return values.stream()
-                                    .allMatch(value -> condition.acceptsValue(value, statement));
+                                    .allMatch(value -> acceptsValue(condition, value));
                               }
                               return narrower.operator() == condition.operator()
                                   && (values.equals(condition.listValues(statement))
@@ -123,6 +123,18 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
 
   private boolean acceptsRow(Condition condition, Row row) {
     SqlValue cell = row.getValue(condition.column());
-    return cell.isKnown() && condition.acceptsValue(cell, statement);
+    return cell.isKnown() && acceptsValue(condition, cell);
+  }
+
+  private boolean acceptsValue(Condition condition, SqlValue cell) {
+    if (!table.caseInsensitiveColumns().contains(condition.column())) {
+      return condition.acceptsValue(cell, statement);
+    }
+    List<Operand> folded =
+        condition.listValues(statement).stream()
+            .map(value -> Operand.ofConstant(value.foldCase()))
+            .toList();
+    return new Condition(condition.column(), condition.operator(), folded)
+        .acceptsValue(cell.foldCase(), statement);
   }
 }

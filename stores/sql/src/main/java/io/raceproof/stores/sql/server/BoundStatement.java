@@ -57,13 +57,18 @@ record BoundStatement(
       SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
       SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
       for (Execution execution : decodeExecutions(event.operation())) {
-        statements.add(
-            new BoundStatement(
-                event,
-                kind,
-                session,
-                execution,
-                bindScans(execution, database, session.server().schema())));
+        List<BoundScan> scans = bindScans(execution, database, session.server().schema());
+        if (scans.isEmpty() || scans.get(0).table().transactional()) {
+          statements.add(new BoundStatement(event, kind, session, execution, scans));
+        } else if (kind.executesStatements()) {
+          statements.add(
+              new BoundStatement(
+                  event,
+                  SqlRequest.Kind.AUTOCOMMIT,
+                  new SqlSession(session.server(), 0, false, session.constraints()),
+                  execution,
+                  scans));
+        }
       }
     }
     return statements;

@@ -6,6 +6,7 @@ import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel.Kind;
+import io.raceproof.stores.sql.model.TableScan;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -29,26 +30,42 @@ final class ConstraintCheck {
     replayedWrites = replayed.stream().filter(write -> write.getModel().kind().isWrite()).toList();
   }
 
+  boolean hasHiddenTriggers(Table table) {
+    return recorded.stream()
+        .flatMap(other -> Stream.ofNullable(other.session().constraints()))
+        .anyMatch(
+            production ->
+                production
+                    .byTable()
+                    .getOrDefault(table.name(), List.of())
+                    .contains(SchemaConstraints.HIDDEN_TRIGGERS));
+  }
+
   /** Describes how the constraints on the target of {@code write} differ from production's. */
   Optional<String> findDifference(BoundStatement write) throws SQLException {
-    String table = write.getTarget().table().name();
+    String defaultSchema = write.session().server().schema();
+    TableScan target = write.getModel().kind().isWrite() ? write.getModel().getTarget() : null;
+    String table = target == null ? "" : target.table();
     List<SchemaConstraints> observations =
         recorded.stream()
             .flatMap(other -> Stream.ofNullable(other.session().constraints()))
             .toList();
     SchemaConstraints sandbox =
         database.getConstraints(
-            write.getTarget().scan().resolveSchema(write.session().server().schema()));
+            target == null ? defaultSchema : target.resolveSchema(defaultSchema));
     List<List<String>> versions =
         observations.stream()
             .flatMap(production -> Stream.ofNullable(production.byTable().get(table)))
             .toList();
     if (versions.isEmpty()) {
       return observations.isEmpty()
-              || observations.stream()
-                  .anyMatch(production -> production.digest().equals(sandbox.digest()))
+              || observations.stream().anyMatch(production -> production.matchesDigest(sandbox))
           ? Optional.empty()
-          : Optional.of("the recording does not show production's constraints on table " + table);
+          : Optional.of(
+              "the recording does not show production's constraints on "
+                  + (target == null
+                      ? "what `" + write.execution().statement() + "` writes"
+                      : "table " + table));
     }
     List<String> expected = versions.stream().flatMap(List::stream).distinct().toList();
     List<String> actual = sandbox.byTable().getOrDefault(table, List.of());
@@ -67,11 +84,20 @@ final class ConstraintCheck {
                         + constraint
                         + " in production, but not in the sandbox");
     // Privileges can hide the other kinds from production's user.
+    List<String> comparedKinds =
+        observations.stream().anyMatch(SchemaConstraints::isExtended)
+            ? List.of(
+                SchemaConstraints.UNIQUE,
+                SchemaConstraints.INDIRECT + " " + SchemaConstraints.UNIQUE,
+                SchemaConstraints.TRIGGER,
+                SchemaConstraints.COLLATION)
+            : List.of(SchemaConstraints.UNIQUE);
+
     Stream<String> surplus =
         actual.stream()
             .filter(
                 constraint ->
-                    constraint.startsWith(SchemaConstraints.UNIQUE)
+                    comparedKinds.stream().anyMatch(constraint::startsWith)
                         && !expected.contains(constraint))
             .map(
                 constraint ->

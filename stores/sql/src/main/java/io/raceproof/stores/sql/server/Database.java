@@ -36,6 +36,7 @@ final class Database implements AutoCloseable {
 
   private final Map<String, List<Row>> baselines = new HashMap<>();
   private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
+  private final Spellings spellings = new Spellings();
   private final RowCodec codec = new RowCodec();
   private List<Table> tables = List.of();
   private List<List<SqlValue>> schemaVersion = List.of();
@@ -62,7 +63,7 @@ final class Database implements AutoCloseable {
       advanceSequences();
       schemaVersion = Queries.listRows(connection, server.getSchemaVersionQuery());
       constraintsBySchema.clear();
-      tables = new SchemaReader(server, connection).readTables();
+      tables = new SchemaReader(server, connection, spellings).readTables();
       for (Table table : tables) {
         if (!baselines.containsKey(table.quotedName())) {
           baselines.put(table.quotedName(), readRows(table));

@@ -3,6 +3,7 @@ package io.raceproof.stores.sql.server;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.finding.SandboxException;
@@ -104,8 +105,20 @@ final class DatabaseSeed {
           new TableChange(
               table, rowsByTable.getOrDefault(table, List.of()), database.readRows(table)));
     }
-    return new AccessResolver(database, changes, recorded)
-        .resolveAccesses(BoundStatement.bindEvents(filterEvents(runEvents), database));
+    List<Event> events = filterEvents(runEvents);
+    List<BoundStatement> statements = BoundStatement.bindEvents(events, database);
+    Map<EventId, Set<Access>> accesses =
+        new AccessResolver(database, changes, recorded).resolveAccesses(statements);
+    // A commit or rollback has no effect on a table without transactions.
+    Set<EventId> boundIds =
+        statements.stream().map(statement -> statement.event().getId()).collect(Collectors.toSet());
+    events.stream()
+        .filter(
+            event ->
+                event.operation().completion() == Completion.REPLIED
+                    && !boundIds.contains(event.getId()))
+        .forEach(event -> accesses.put(event.getId(), Set.of()));
+    return accesses;
   }
 
   /**

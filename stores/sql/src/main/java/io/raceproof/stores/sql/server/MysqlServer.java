@@ -146,6 +146,24 @@ final class MysqlServer implements SqlServer {
   }
 
   @Override
+  public List<String> listCaseInsensitiveColumns(Connection connection, String schema, String table)
+      throws SQLException {
+    return Queries.listTexts(
+        connection,
+        "SELECT lower(column_name) FROM information_schema.columns WHERE table_schema = database() AND table_name = ? AND collation_name LIKE '%ci'",
+        table);
+  }
+
+  @Override
+  public boolean isTransactional(Connection connection, String table) throws SQLException {
+    return Queries.listTexts(
+            connection,
+            "SELECT engine FROM information_schema.tables WHERE table_schema = database() AND table_name = ? AND engine IN ('MyISAM', 'Aria', 'MEMORY')",
+            table)
+        .isEmpty();
+  }
+
+  @Override
   public List<String> listPartitions(Connection connection) {
     return List.of();
   }

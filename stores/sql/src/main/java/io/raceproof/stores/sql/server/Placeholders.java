@@ -98,7 +98,7 @@ final class Placeholders {
   static Row completeRow(Table table, Row row, int serialNumber) {
     Map<String, SqlValue> cells = new HashMap<>();
     for (Table.Column column : table.columns()) {
-      boolean unique = table.uniqueKeys().stream().anyMatch(key -> key.contains(column.name()));
+      boolean unique = table.isUnique(column.name());
       if (column.fallback() == Table.Fallback.NONE
           || column.fallback() == Table.Fallback.SEQUENCE
           || table.getRowKey().contains(column.name())) {
@@ -200,6 +200,19 @@ final class Placeholders {
                         number)
                     .map(SqlValue::ofNumber))
         .orElseGet(() -> Stream.of(bound));
+  }
+
+  /** Returns valid values of {@code column} that are far from each other. */
+  static Stream<SqlValue> proposeVariants(Table.Column column) {
+    if (column.type() == Types.BIT || column.type() == Types.BOOLEAN) {
+      return Stream.of(SqlValue.ofNumber(1), SqlValue.ofNumber(0));
+    }
+    return JdbcValues.isNumericType(column.type())
+        ? Stream.of(
+            SqlValue.ofNumber(column.size() >= 10 ? 808_017 : 97),
+            SqlValue.ofNumber(1),
+            SqlValue.ofNumber(2))
+        : proposeAlternatives(column);
   }
 
   private static Stream<SqlValue> proposeAlternatives(Table.Column column) {

@@ -5,6 +5,7 @@ import static io.raceproof.stores.sql.server.Queries.quoteName;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.IOException;
@@ -153,6 +154,16 @@ final class PostgresServer implements SqlServer {
         """,
         name,
         name);
+  }
+
+  @Override
+  public List<String> listCaseInsensitiveColumns(Connection connection, String schema, String table)
+      throws SQLException {
+    return Queries.listTexts(
+        connection,
+        "SELECT lower(attname) FROM pg_attribute WHERE attrelid = ?::regclass AND "
+            + ConstraintReader.POSTGRESQL_IGNORES_CASE,
+        quoteName(connection, schema) + "." + quoteName(connection, table));
   }
 
   @Override

@@ -125,10 +125,25 @@ final class RecordedState {
   RowHistory addObservedRow(Table table, Row cells, BoundStatement reader) {
     RowHistory row = addRow(table, cells, reader);
     if (completeScans.keySet().stream()
-        .anyMatch(earlier -> earlier.table().equals(table) && earlier.matches(cells))) {
+            .anyMatch(earlier -> earlier.table().equals(table) && earlier.matches(cells))
+        || mayReplaceChosenRow(table, reader)) {
       row.markInserted(reader);
     }
     return row;
+  }
+
+  /**
+   * Whether {@code reader} let the server choose a row after another request may have replaced the
+   * one that it deleted, as with a mutex's token. The two rows may then never have existed
+   * together.
+   */
+  private boolean mayReplaceChosenRow(Table table, BoundStatement reader) {
+    return reader.getModel().limit() != null
+        && reader.getTarget().table().equals(table)
+        && listSeedRows(table).stream()
+            .filter(row -> reader.getTarget().mayMatch(row.getInitialRow()))
+            .flatMap(row -> row.findDeletion().stream())
+            .anyMatch(deletion -> timeline.mayFollowRelease(reader, deletion));
   }
 
   /** Keeps each partly known row out of the complete results that it was not in. */
@@ -203,6 +218,8 @@ final class RecordedState {
 
     return scan.identifies(known)
         && !scan.table().isDifferentRow(known, observed)
-        && !known.contradicts(observed.selectIdentifiers());
+        && !scan.table()
+            .foldRow(known)
+            .contradicts(scan.table().foldRow(observed.selectIdentifiers()));
   }
 }

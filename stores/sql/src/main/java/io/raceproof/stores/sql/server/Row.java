@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /** An immutable row, by lower-case column name. A column that is absent is unknown. */
 record Row(Map<String, SqlValue> cells) {
@@ -43,6 +44,12 @@ record Row(Map<String, SqlValue> cells) {
     Map<String, SqlValue> selected = new HashMap<>(cells);
     selected.keySet().retainAll(columns);
     return new Row(selected);
+  }
+
+  Row mapCells(BiFunction<String, SqlValue, SqlValue> mapper) {
+    Map<String, SqlValue> mapped = new HashMap<>(cells);
+    mapped.replaceAll(mapper);
+    return new Row(mapped);
   }
 
   Row selectIdentifiers() {

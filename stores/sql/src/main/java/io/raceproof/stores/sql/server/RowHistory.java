@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class RowHistory {
   private final List<BoundStatement> writes = new ArrayList<>();
   private final List<BoundScan> failedFilters = new ArrayList<>();
   private Row placeholders = Row.EMPTY;
+  private Row storedRow = Row.EMPTY;
   private @Nullable BoundStatement insert;
   private boolean preexisting = true;
 
@@ -51,6 +53,15 @@ final class RowHistory {
 
   Row getSeedRow() {
     return getInitialRow().withDefaults(placeholders);
+  }
+
+  /** Returns the row as it was seeded, with all the cells that its schema requires. */
+  Row getStoredRow() {
+    return storedRow;
+  }
+
+  void setStoredRow(Row row) {
+    storedRow = row;
   }
 
   void addPlaceholders(Row values) {
@@ -93,6 +104,12 @@ final class RowHistory {
 
   void addWrite(BoundStatement write) {
     writes.add(write);
+  }
+
+  Optional<BoundStatement> findDeletion() {
+    return writes.stream()
+        .filter(write -> write.getModel().kind() == StatementModel.Kind.DELETE)
+        .findFirst();
   }
 
   /** Returns the initial cells, and the cells that each write set. */
@@ -164,9 +181,20 @@ final class RowHistory {
                 initial = undoWrite(column, initial, write, timeline.getVisibility(write, reader));
               }
               if (initial.isKnown()) {
-                initialCells.putIfAbsent(column, initial);
+                initialCells.merge(
+                    column,
+                    initial,
+                    (first, next) -> isStoredSpelling(column, first, next, reader) ? next : first);
               }
             });
+  }
+
+  /** A filter shows a value only up to its collation; a result shows it as stored. */
+  private boolean isStoredSpelling(
+      String column, SqlValue first, SqlValue next, BoundStatement reader) {
+    return !first.isSameAs(next)
+        && table.foldValue(column, first).isSameAs(table.foldValue(column, next))
+        && reader.getResult().rows().stream().anyMatch(row -> row.contains(next));
   }
 
   /** Returns the value that {@code column} had before {@code write}, given its value afterwards. */

@@ -1,6 +1,7 @@
 package io.raceproof.stores.sql.server;
 
 import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.model.StatementModel.Kind;
@@ -81,7 +82,44 @@ final class RowKnowledge {
             .anyMatch(row -> table.isSameRow(lookup, row));
   }
 
-  Optional<String> findUnknownColumn(BoundScan scan, Predicate<String> isUsed) {
+  record UnknownCell(RowHistory row, String column) {}
+
+  /**
+   * Returns empty for a cell that no experiment can clear: one that the requests overwrote and read
+   * is a state of the race itself.
+   */
+  Optional<Placeholder> createPlaceholder(UnknownCell cell) {
+    Table table = cell.row.getTable();
+    boolean contested =
+        cell.row.isAssigned(cell.column::equals)
+            && state.getReplayedStatements().stream()
+                .flatMap(statement -> statement.listReadScans().stream())
+                .anyMatch(
+                    scan -> scan.table().equals(table) && scan.scan().returnsColumn(cell.column));
+    if (contested || table.getRowKey().isEmpty()) {
+      return Optional.empty();
+    }
+    Stream<SqlValue> recordedValues =
+        table.isUnique(cell.column)
+            ? Stream.empty()
+            : state
+                .streamRows(table)
+                .flatMap(RowHistory::streamVersions)
+                .map(row -> row.getValue(cell.column))
+                .filter(value -> value.isKnown() && !value.isNull())
+                .limit(1);
+    return Optional.of(
+        new Placeholder(
+            database.createResource(table.formatRowKey(cell.row.getStoredRow()), cell.column),
+            Stream.concat(
+                    recordedValues, Placeholders.proposeVariants(table.getColumn(cell.column)))
+                .map(SqlValue::text)
+                .distinct()
+                .toList()));
+  }
+
+  List<UnknownCell> listUnknownCells(BoundScan scan, Predicate<String> isUsed) {
+    List<UnknownCell> cells = new ArrayList<>();
     for (RowHistory row : state.listSeedRows(scan.table())) {
       Row known = SeedBuilder.getKnownCells(row, database);
       if (scan.identifies(known.withDefaults(row.getPlaceholders()))
@@ -91,12 +129,12 @@ final class RowKnowledge {
           if (isUsed.test(column)
               && !known.getValue(column).isKnown()
               && !wasOverwritten(scan.table(), known, column)) {
-            return Optional.of(column);
+            cells.add(new UnknownCell(row, column));
           }
         }
       }
     }
-    return Optional.empty();
+    return cells;
   }
 
   /**

@@ -32,9 +32,11 @@ final class SchemaReader {
   private final Connection connection;
   private final DatabaseMetaData metadata;
   private final String catalog;
+  private final Spellings spellings;
 
-  SchemaReader(SqlServer server, Connection connection) throws SQLException {
+  SchemaReader(SqlServer server, Connection connection, Spellings spellings) throws SQLException {
     this.server = server;
+    this.spellings = spellings;
     this.connection = connection;
     metadata = connection.getMetaData();
     catalog = connection.getCatalog();
@@ -74,7 +76,10 @@ final class SchemaReader {
         toLowerCase(ambiguous ? schema + "." + name : name),
         readColumns(schema, name),
         readUniqueKeys(schema, name),
-        readForeignKeys(schema, name));
+        readForeignKeys(schema, name),
+        server.isTransactional(connection, name),
+        Set.copyOf(server.listCaseInsensitiveColumns(connection, schema, name)),
+        spellings);
   }
 
   private List<Table.Column> readColumns(String schema, String table) throws SQLException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ final class SeedBuilder {
   private final Database database;
   private final RecordedState state;
   private final Map<Table, List<Row>> rowsByTable = new LinkedHashMap<>();
+
+  private final IdentityHashMap<Row, RowHistory> histories = new IdentityHashMap<>();
 
   SeedBuilder(Database database, RecordedState state) {
     this.database = database;
@@ -34,10 +37,12 @@ final class SeedBuilder {
 
   Map<Table, List<Row>> buildRows() {
     for (Table table : database.getTables()) {
-      List<Row> recordedRows =
-          state.listSeedRows(table).stream()
-              .map(row -> getKnownCells(row, database).withDefaults(row.getPlaceholders()))
-              .toList();
+      List<Row> recordedRows = new ArrayList<>();
+      for (RowHistory history : state.listSeedRows(table)) {
+        Row row = getKnownCells(history, database).withDefaults(history.getPlaceholders());
+        recordedRows.add(row);
+        histories.put(row, history);
+      }
       List<Row> rows = new ArrayList<>(database.getBaseline(table));
       rows.removeIf(
           stored ->
@@ -54,11 +59,17 @@ final class SeedBuilder {
           .flatMap(RowHistory::streamVersions)
           .forEach(row -> table.foreignKeys().forEach(key -> addParent(key, row)));
     }
-    rowsByTable.forEach(
-        (table, rows) ->
-            rows.replaceAll(
-                row -> Placeholders.completeRow(table, row, state.allocateSerialNumber())));
+    rowsByTable.forEach((table, rows) -> rows.replaceAll(row -> completeRow(table, row)));
     return rowsByTable;
+  }
+
+  private Row completeRow(Table table, Row row) {
+    Row completed = Placeholders.completeRow(table, row, state.allocateSerialNumber());
+    RowHistory history = histories.get(row);
+    if (history != null) {
+      history.setStoredRow(completed);
+    }
+    return completed;
   }
 
   /** A stored foreign key proves that its parent row existed. */
@@ -74,7 +85,7 @@ final class SeedBuilder {
     Row parent = new Row(cells);
     List<Row> rows = requireNonNull(rowsByTable.get(table.get()));
     if (Stream.concat(rows.stream(), state.streamRows(table.get()).map(RowHistory::getInitialRow))
-        .noneMatch(row -> row.includes(parent))) {
+        .noneMatch(row -> table.get().foldRow(row).includes(table.get().foldRow(parent)))) {
       rows.add(parent);
     }
   }

@@ -39,6 +39,13 @@ interface SqlServer extends Closeable {
   List<String> listValueConstraints(Connection connection, String schema, String table)
       throws SQLException;
 
+  List<String> listCaseInsensitiveColumns(Connection connection, String schema, String table)
+      throws SQLException;
+
+  default boolean isTransactional(Connection connection, String table) throws SQLException {
+    return true;
+  }
+
   /** Returns the names of the tables whose rows also belong to a partitioned table. */
   List<String> listPartitions(Connection connection) throws SQLException;
 

@@ -3,6 +3,7 @@ package io.raceproof.stores.sql.server;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -10,6 +11,8 @@ import java.util.stream.Collectors;
  *
  * @param keyPrefix the name in resource keys, qualified if another schema has a table of this name
  * @param uniqueKeys the primary key comes first
+ * @param transactional false if a write takes effect at once and survives a rollback, as on MyISAM
+ * @param caseInsensitiveColumns the columns whose collation or type ignores case
  */
 record Table(
     String schema,
@@ -18,7 +21,30 @@ record Table(
     String keyPrefix,
     List<Column> columns,
     List<List<String>> uniqueKeys,
-    List<ForeignKey> foreignKeys) {
+    List<ForeignKey> foreignKeys,
+    boolean transactional,
+    Set<String> caseInsensitiveColumns,
+    Spellings spellings) {
+  Column getColumn(String columnName) {
+    return columns.stream()
+        .filter(column -> column.name.equals(columnName))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean isUnique(String columnName) {
+    return uniqueKeys.stream().anyMatch(key -> key.contains(columnName));
+  }
+
+  /** Returns the form in which the server compares a value of {@code columnName}. */
+  SqlValue foldValue(String columnName, SqlValue value) {
+    return caseInsensitiveColumns.contains(columnName) ? value.foldCase() : value;
+  }
+
+  Row foldRow(Row row) {
+    return caseInsensitiveColumns.isEmpty() ? row : row.mapCells(this::foldValue);
+  }
+
   List<String> listColumnNames() {
     return columns.stream().map(Column::name).toList();
   }
@@ -42,18 +68,33 @@ record Table(
   }
 
   String formatPredicateKey(Row values) {
-    return SqlKeys.formatKey(keyPrefix, values.cells());
+    return SqlKeys.formatKey(
+        keyPrefix,
+        values
+            .mapCells(
+                (column, value) ->
+                    caseInsensitiveColumns.contains(column)
+                        ? spellings.getSpelling(keyPrefix + "." + column, value)
+                        : value)
+            .cells());
   }
 
   /** Whether the rows agree on all columns of some unique key. */
   boolean isSameRow(Row first, Row second) {
     return uniqueKeys.stream()
-        .anyMatch(key -> first.hasValues(key) && second.includes(first.selectColumns(key)));
+        .anyMatch(
+            key ->
+                first.hasValues(key)
+                    && foldRow(second.selectColumns(key))
+                        .includes(foldRow(first.selectColumns(key))));
   }
 
   /** Whether the rows disagree on a column of some unique key. */
   boolean isDifferentRow(Row first, Row second) {
-    return uniqueKeys.stream().anyMatch(key -> first.selectColumns(key).contradicts(second));
+    return uniqueKeys.stream()
+        .anyMatch(
+            key ->
+                foldRow(first.selectColumns(key)).contradicts(foldRow(second.selectColumns(key))));
   }
 
   /**

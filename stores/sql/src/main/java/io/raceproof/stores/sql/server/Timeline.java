@@ -1,6 +1,7 @@
 package io.raceproof.stores.sql.server;
 
 import io.raceproof.protocol.event.Position;
+import io.raceproof.stores.api.RecordedTimes;
 import io.raceproof.stores.sql.model.SqlRequest;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,6 +41,27 @@ final class Timeline {
             .findFirst()
             .orElse(reader)
         : reader;
+  }
+
+  /**
+   * Whether {@code reader}, of another trace, may follow the next insert into the same table by the
+   * trace of {@code deletion}.
+   */
+  boolean mayFollowRelease(BoundStatement reader, BoundStatement deletion) {
+    long traceId = deletion.event().position().traceId();
+    return reader.event().position().traceId() != traceId
+        && statements.stream()
+            .skip(statements.indexOf(deletion))
+            .filter(
+                next ->
+                    next.event().position().traceId() == traceId
+                        && next.getModel().kind().isInsert()
+                        && !next.scans().isEmpty()
+                        && next.getTarget().table().equals(deletion.getTarget().table()))
+            .anyMatch(
+                insert ->
+                    RecordedTimes.getLatestEndMicros(reader.event(), insert.event())
+                        >= insert.event().position().startMicros());
   }
 
   private Optional<Position> findCommit(BoundStatement write) {

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlRoute;
@@ -11,10 +12,15 @@ import io.raceproof.stores.sql.model.TableScan;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Finds the statements of one run whose results the recording does not support. */
 final class UnknownReadFinder {
+
+  private static final Pattern WRITING_STATEMENT =
+      Pattern.compile("(?i)(^|[{(;)] ?)(insert|update|delete|merge|replace|call) ");
 
   private final Database database;
   private final RecordedState state;
@@ -44,6 +50,10 @@ final class UnknownReadFinder {
           if (statement.getResult().hasAffectedRows()) {
             knowledge.addWrite(statement);
           }
+        } else if (mayWrite(statement)) {
+          constraints
+              .findDifference(statement)
+              .ifPresent(reason -> addSchemaDoubt(statement, reason));
         }
       }
     }
@@ -118,9 +128,9 @@ final class UnknownReadFinder {
         && statement.scans().stream()
             .anyMatch(
                 scan ->
-                    knowledge
-                        .findUnknownColumn(scan, statement.getModel()::assignsColumn)
-                        .isPresent())) {
+                    !knowledge
+                        .listUnknownCells(scan, statement.getModel()::assignsColumn)
+                        .isEmpty())) {
       addRead(
           statement,
           "",
@@ -179,13 +189,30 @@ final class UnknownReadFinder {
         .toString();
   }
 
+  private static boolean mayWrite(BoundStatement statement) {
+    return statement.getModel().kind().isWrite()
+        || (statement.getModel().kind() == Kind.UNPARSED
+            && WRITING_STATEMENT.matcher(statement.execution().statement().template()).find());
+  }
+
   private void checkConstraints(BoundStatement write) throws SQLException {
+    Table table = write.getTarget().table();
+    if (constraints.hasHiddenTriggers(table)) {
+      addRead(
+          write,
+          "",
+          "production hides from the service's user whether a trigger guards table " + table.name(),
+          "grant that user TRIGGER on database " + database.getIdentity().database());
+      return;
+    }
     constraints
         .findDifference(write)
         .or(() -> constraints.findMissingRefusal(write, knowledge.getWrites()))
-        .ifPresent(
-            reason ->
-                addRead(write, "", reason, describeRemedy(write, "a current dump of the schema")));
+        .ifPresent(reason -> addSchemaDoubt(write, reason));
+  }
+
+  private void addSchemaDoubt(BoundStatement write, String reason) {
+    addRead(write, "", reason, describeRemedy(write, "a current dump of the schema"));
   }
 
   private void checkScan(BoundStatement statement, BoundScan scan) {
@@ -224,19 +251,26 @@ final class UnknownReadFinder {
                 || statement.getModel().outputs().stream()
                     .anyMatch(output -> output.form() == StatementModel.Output.Form.BALANCE)
                 || scan.scan().role() == TableScan.Role.SUBQUERY);
-    knowledge
-        .findUnknownColumn(
-            scan,
-            column ->
-                (!filterReproduced && scan.scan().filterColumns().contains(column))
-                    || (!valuesReproduced && scan.scan().returnsColumn(column)))
-        .ifPresent(
-            column ->
-                addRead(
-                    statement,
-                    key,
-                    "the recording does not show column " + column + " of " + key,
-                    describeRemedy(statement, "a dump with the rows of " + scan.table().name())));
+    Predicate<String> isTested =
+        column -> !filterReproduced && scan.scan().filterColumns().contains(column);
+    List<RowKnowledge.UnknownCell> cells =
+        knowledge.listUnknownCells(
+            scan, isTested.or(column -> !valuesReproduced && scan.scan().returnsColumn(column)));
+    if (!cells.isEmpty()) {
+      List<Placeholder> placeholders =
+          cells.stream()
+              .filter(cell -> !isTested.test(cell.column()))
+              .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
+              .toList();
+      reads.add(
+          new UnknownRead(
+              statement.event().getId(),
+              database.createResource(key, ""),
+              false,
+              "the recording does not show column " + cells.get(0).column() + " of " + key,
+              describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
+              placeholders.size() == cells.size() ? placeholders : List.of()));
+    }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
         && knowledge
             .streamWrites(scan.table())

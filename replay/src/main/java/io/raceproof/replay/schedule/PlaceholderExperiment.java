@@ -1,0 +1,219 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.stores.api.Placeholder;
+import io.raceproof.stores.api.ServerDriver;
+import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.stores.api.UnknownRead;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Tests whether the unknown values that a run read decide anything, by repeating it with others.
+ * They decide nothing if every repetition takes the same steps, and writes and sends the same apart
+ * from unchanged copies of those values. Not thread-safe.
+ */
+public final class PlaceholderExperiment {
+  private static final int VARIANT_COUNT = 2;
+  private static final Pattern TOKEN = Pattern.compile("\\p{L}+|\\d+");
+
+  private final Map<List<String>, Boolean> independenceByPath = new HashMap<>();
+
+  /** Repeats a run from the seed with some entries replaced. */
+  interface Repetition {
+    RunResult executeRun(List<StoreState.Entry> replacements) throws IOException;
+  }
+
+  /**
+   * Whether an experiment has shown that {@code reads} decide nothing in a run with these steps.
+   */
+  boolean isCleared(List<RunStep> steps, List<UnknownRead> reads) {
+    return isTestable(reads) && independenceByPath.getOrDefault(describePath(steps), false);
+  }
+
+  /**
+   * Returns the placeholders that {@code reads} depend on; none if they cannot or need not be
+   * tested.
+   */
+  List<Placeholder> listUntested(List<RunStep> steps, List<UnknownRead> reads) {
+    return independenceByPath.containsKey(describePath(steps)) || !isTestable(reads)
+        ? List.of()
+        : reads.stream().flatMap(read -> read.placeholders().stream()).distinct().toList();
+  }
+
+  private static boolean isTestable(List<UnknownRead> reads) {
+    return reads.stream().noneMatch(read -> read.placeholders().isEmpty());
+  }
+
+  void testPlaceholders(
+      Run original, List<Placeholder> placeholders, StoreState seed, Repetition repetition)
+      throws IOException {
+    List<String> path = describePath(original.steps());
+    independenceByPath.put(path, false);
+    List<Run> variants = new ArrayList<>();
+    Run control;
+    try {
+      for (int index = 0; index < VARIANT_COUNT; index++) {
+        Run variant = repetition.executeRun(listReplacements(placeholders, seed, index)).run();
+        if (!describePath(variant.steps()).equals(path)) {
+          return;
+        }
+        variants.add(variant);
+      }
+      // It comes last, so that a clock that differs in a variant differs in it too.
+      control = repetition.executeRun(List.of()).run();
+    } catch (SandboxException | UnmeasuredCallException diverged) {
+      return;
+    }
+    Set<String> copies = new HashSet<>(Set.of("null"));
+    for (Placeholder placeholder : placeholders) {
+      if (placeholder.alternatives().containsAll(List.of("0", "1"))) {
+        copies.addAll(List.of("false", "true"));
+      }
+      Stream.concat(
+              findValue(seed, placeholder.cell()).stream(), placeholder.alternatives().stream())
+          .flatMap(PlaceholderExperiment::splitTokens)
+          .forEach(copies::add);
+    }
+    List<String> expected = listTokens(original, copies);
+    List<String> noise = subtractTokens(expected, listTokens(control, copies));
+    List<String> stable = subtractTokens(expected, noise);
+    independenceByPath.put(
+        path,
+        variants.stream()
+            .map(variant -> listTokens(variant, copies))
+            .allMatch(
+                actual ->
+                    subtractTokens(stable, actual).isEmpty()
+                        && countNumbers(subtractTokens(actual, stable)) <= countNumbers(noise)));
+  }
+
+  private static List<StoreState.Entry> listReplacements(
+      List<Placeholder> placeholders, StoreState seed, int variantIndex) {
+    Map<Resource, StoreState.Entry> entries = new LinkedHashMap<>();
+    for (Placeholder placeholder : placeholders) {
+      Resource key = placeholder.cell().withoutField();
+      List<String> values = new ArrayList<>(placeholder.alternatives());
+      findValue(seed, placeholder.cell())
+          .filter(current -> values.size() > 1)
+          .ifPresent(values::remove);
+      Bytes field = Bytes.ofUtf8(placeholder.cell().field());
+      StoreState.Entry entry =
+          Stream.concat(entries.values().stream(), seed.entries().stream())
+              .filter(each -> each.key().equals(key))
+              .findFirst()
+              .orElseGet(
+                  () ->
+                      new StoreState.Entry(
+                          key,
+                          new StoredValue(
+                              field.isEmpty() ? StoredValue.Shape.SCALAR : StoredValue.Shape.FIELDS,
+                              List.of())));
+      List<StoredValue.Element> elements = new ArrayList<>(entry.value().elements());
+      elements.removeIf(element -> element.name().equals(field));
+      elements.add(
+          new StoredValue.Element(field, Bytes.ofUtf8(values.get(variantIndex % values.size()))));
+      entries.put(
+          key,
+          new StoreState.Entry(
+              key, new StoredValue(entry.value().shape(), elements), entry.ttlMillis()));
+    }
+    return List.copyOf(entries.values());
+  }
+
+  private static Optional<String> findValue(StoreState state, Resource cell) {
+    return state.findValue(cell).stream()
+        .flatMap(value -> value.elements().stream())
+        .filter(element -> element.name().toUtf8().equals(cell.field()))
+        .map(element -> element.value().toUtf8())
+        .findFirst();
+  }
+
+  private static List<String> describePath(List<RunStep> steps) {
+    return steps.stream()
+        .map(
+            step ->
+                step.actorIndex()
+                    + step.stepKey()
+                    + step.event().accesses().stream().map(Access::type).toList())
+        .toList();
+  }
+
+  /**
+   * Returns the words and numbers that {@code run} sent, answered and stored, except {@code
+   * ignored}.
+   */
+  private static List<String> listTokens(Run run, Set<String> ignored) {
+    return Stream.concat(
+            run.steps().stream().map(step -> describeOutput(step.event())),
+            run.finalState().entries().stream()
+                .flatMap(entry -> entry.value().elements().stream())
+                .map(element -> element.value().toUtf8()))
+        .flatMap(PlaceholderExperiment::splitTokens)
+        .filter(token -> !ignored.contains(token))
+        .toList();
+  }
+
+  private static String describeOutput(Event event) {
+    Operation operation = event.operation();
+    Optional<ServerDriver> driver = StoreDrivers.findDriver(operation.protocol());
+    if (driver.isPresent()) {
+      return driver.get().describeOperation(event);
+    }
+    if (event.kind() == EventKind.CALL) {
+      RecordedRequest request = RecordedRequest.decode(operation.request());
+      return request.uri() + " " + request.body().content().toUtf8();
+    }
+    if ((operation.protocol() != Protocol.HTTP && operation.protocol() != Protocol.GRPC)
+        || event.kind() != EventKind.ENTRY
+        || operation.response().isEmpty()) {
+      return "";
+    }
+    RecordedResponse response = RecordedResponse.decode(operation.response());
+    return response.status() + " " + response.body().content().toUtf8();
+  }
+
+  private static Stream<String> splitTokens(String text) {
+    return TOKEN
+        .matcher(text.toLowerCase(Locale.ROOT).replaceAll("(?<=\\d)\\.0+\\b", ""))
+        .results()
+        .map(MatchResult::group);
+  }
+
+  /** Returns the multiset difference. */
+  private static List<String> subtractTokens(List<String> tokens, List<String> removed) {
+    Map<String, Integer> counts = new HashMap<>();
+    removed.forEach(token -> counts.merge(token, 1, Integer::sum));
+    List<String> rest = new ArrayList<>(tokens);
+    rest.removeIf(token -> counts.merge(token, -1, Integer::sum) >= 0);
+    return rest;
+  }
+
+  private static long countNumbers(List<String> tokens) {
+    return tokens.stream().filter(token -> Character.isDigit(token.charAt(0))).count();
+  }
+}

@@ -1,0 +1,166 @@
+package com.example.deployed;
+
+import com.example.scenario.ScenarioServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import redis.clients.jedis.Jedis;
+
+/**
+ * Flows whose verdict depends on the seed or the schema. Arguments: the ports of the service and of
+ * Redis, and the URLs of PostgreSQL and MariaDB. In a statement, {@code @} stands for the
+ * scenario's table.
+ */
+public final class SeedScenarios {
+  private static final long OVERLAP_MILLIS = 500;
+
+  private final String scenario;
+  private final String key;
+  private final long id;
+
+  private SeedScenarios(String scenario, String key) {
+    this.scenario = scenario;
+    this.key = key;
+    id = Long.parseLong(key.split(":", -1)[1]);
+  }
+
+  public static void main(String[] arguments) throws IOException, SQLException {
+    openConnection(arguments[2]).close();
+    openConnection(arguments[3]).close();
+    ScenarioServer.startServer(
+        Integer.parseInt(arguments[0]),
+        (scenario, key) -> {
+          SeedScenarios flow = new SeedScenarios(scenario, key);
+          if (scenario.startsWith("mutex")) {
+            try (Jedis redis = new Jedis("127.0.0.1", Integer.parseInt(arguments[1]))) {
+              flow.creditUnderMutex(redis);
+            }
+            return;
+          }
+          boolean mariadb = scenario.startsWith("collation") || scenario.startsWith("rollback");
+          try (Connection connection = openConnection(arguments[mariadb ? 3 : 2])) {
+            switch (scenario.replace("-fixed", "")) {
+              case "collation" -> flow.registerName(connection);
+              case "rollback" -> flow.creditAndRollBack(connection);
+              case "average" -> flow.addRating(connection);
+              case "copy", "decision" -> flow.creditAndLabel(connection);
+              default -> flow.claimOnce(connection);
+            }
+          }
+        });
+  }
+
+  /** A list of one element is the mutex. The bug reads before taking it. */
+  private void creditUnderMutex(Jedis redis) throws InterruptedException {
+    String balance = redis.get(key);
+    Thread.sleep(OVERLAP_MILLIS);
+    redis.blpop(0, key + ":token");
+    if (isFixed()) {
+      balance = redis.get(key);
+    }
+    Thread.sleep(OVERLAP_MILLIS);
+    redis.set(key, "" + (Long.parseLong(balance) + 170));
+    redis.rpush(key + ":token", "free");
+  }
+
+  /** The twin's table has a unique index. */
+  private void registerName(Connection connection) throws SQLException, InterruptedException {
+    String name = id % 2 == 0 ? "'bob'" : "'Bob'";
+    if (execute(connection, "SELECT name FROM @ WHERE name = " + name).isEmpty()) {
+      Thread.sleep(OVERLAP_MILLIS);
+      if (execute(connection, "INSERT IGNORE INTO @ (name, bonus) VALUES (" + name + ", 170)")
+          .equals("1")) {
+        return;
+      }
+    }
+    throw new ScenarioServer.Refusal();
+  }
+
+  /** The bug's table is MyISAM, which keeps the write. */
+  private void creditAndRollBack(Connection connection) throws SQLException, InterruptedException {
+    connection.setAutoCommit(false);
+    long balance = Long.parseLong(execute(connection, "SELECT balance FROM @ WHERE id = " + id));
+    Thread.sleep(OVERLAP_MILLIS);
+    execute(
+        connection,
+        "UPDATE @ SET balance = "
+            + (isFixed() ? "balance + 170" : balance + 170)
+            + " WHERE id = "
+            + id);
+    connection.rollback();
+  }
+
+  private void addRating(Connection connection) throws SQLException, InterruptedException {
+    double average =
+        Double.parseDouble(
+            execute(connection, "SELECT avg(stars) FROM ratings WHERE product_id = " + id));
+    long balance = Long.parseLong(execute(connection, "SELECT balance FROM @ WHERE id = " + id));
+    long bonus = Math.round(average * 300);
+    Thread.sleep(OVERLAP_MILLIS);
+    execute(
+        connection,
+        "UPDATE @ SET balance = "
+            + (isFixed() ? "balance + " + bonus : balance + bonus)
+            + " WHERE id = "
+            + id);
+  }
+
+  /**
+   * Only a second credit reads the profile's address and level, which production's race therefore
+   * never does.
+   */
+  private void creditAndLabel(Connection connection) throws SQLException, InterruptedException {
+    execute(connection, "SELECT id FROM profiles WHERE id = " + id);
+    long balance = Long.parseLong(execute(connection, "SELECT balance FROM @ WHERE id = " + id));
+    long amount = 170;
+    if (balance > 0 && scenario.equals("decision")) {
+      amount += Long.parseLong(execute(connection, "SELECT level FROM profiles WHERE id = " + id));
+    } else if (balance > 0) {
+      execute(
+          connection,
+          "INSERT INTO labels (address) VALUES ('"
+              + execute(connection, "SELECT address FROM profiles WHERE id = " + id)
+              + "')");
+    }
+    Thread.sleep(OVERLAP_MILLIS);
+    execute(connection, "UPDATE @ SET balance = " + (balance + amount) + " WHERE id = " + id);
+  }
+
+  /** Correct only because of a unique index. */
+  private void claimOnce(Connection connection) throws SQLException, InterruptedException {
+    boolean claimed =
+        execute(connection, "SELECT amount FROM @ WHERE customer_id = " + id).isEmpty()
+            && execute(
+                    connection,
+                    "INSERT INTO @ (customer_id, amount) VALUES ("
+                        + id
+                        + ", 170) ON CONFLICT DO NOTHING")
+                .equals("1");
+    Thread.sleep(4 * OVERLAP_MILLIS);
+    if (!claimed) {
+      throw new ScenarioServer.Refusal();
+    }
+  }
+
+  private boolean isFixed() {
+    return scenario.endsWith("-fixed");
+  }
+
+  /** Returns the first cell, the empty string if there is none, or the update count. */
+  private String execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      if (!statement.execute(sql.replace("@", "t_" + scenario.replace('-', '_')))) {
+        return "" + statement.getUpdateCount();
+      }
+      ResultSet rows = statement.getResultSet();
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+
+  private static Connection openConnection(String url) throws SQLException {
+    return DriverManager.getConnection(url, "root", "");
+  }
+}

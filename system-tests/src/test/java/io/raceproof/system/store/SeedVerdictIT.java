@@ -1,0 +1,149 @@
+package io.raceproof.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.example.deployed.SeedScenarios;
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.system.LocalServers;
+import io.raceproof.system.sql.SqlFixture;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+
+/** Verdicts that need a seed which existed, and production's constraints. */
+class SeedVerdictIT extends VerdictFixture {
+  private static final String POSTGRESQL_SCHEMA =
+      """
+      CREATE TABLE t_average (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL);
+      CREATE TABLE t_average_fixed (LIKE t_average INCLUDING ALL);
+      CREATE TABLE t_copy (LIKE t_average INCLUDING ALL);
+      CREATE TABLE t_decision (LIKE t_average INCLUDING ALL);
+      CREATE TABLE ratings (id SERIAL PRIMARY KEY, product_id BIGINT, stars BIGINT);
+      CREATE TABLE profiles (id BIGINT PRIMARY KEY, address TEXT, level INT NOT NULL);
+      CREATE TABLE labels (id SERIAL PRIMARY KEY, address TEXT);
+      CREATE TABLE t_unindexed (customer_id BIGINT, amount DECIMAL(9, 2), id SERIAL PRIMARY KEY);
+      CREATE TABLE t_late (LIKE t_unindexed INCLUDING ALL);
+      CREATE TABLE t_partition (LIKE t_unindexed INCLUDING DEFAULTS) PARTITION BY LIST (amount);
+      CREATE TABLE only_partition PARTITION OF t_partition DEFAULT;
+      """;
+  private static final String POSTGRESQL_ROWS =
+      """
+      INSERT INTO t_average VALUES (1000, 0);
+      INSERT INTO t_average_fixed TABLE t_average;
+      INSERT INTO t_copy TABLE t_average;
+      INSERT INTO t_decision TABLE t_average;
+      INSERT INTO ratings (product_id, stars) VALUES (1000, 5), (1000, 4), (1000, 4);
+      INSERT INTO profiles VALUES (1000, 'Mill Lane', 3);
+      CREATE UNIQUE INDEX ON only_partition (customer_id)
+      """;
+  private static final String MARIADB_SCHEMA =
+      """
+      CREATE TABLE t_collation (id SERIAL PRIMARY KEY, name VARCHAR(9), bonus DECIMAL(9, 2));
+      CREATE TABLE t_collation_fixed (id SERIAL PRIMARY KEY, name VARCHAR(9) UNIQUE, bonus DECIMAL(9, 2));
+      CREATE TABLE t_rollback (id BIGINT PRIMARY KEY, balance BIGINT) ENGINE = MyISAM;
+      CREATE TABLE t_rollback_fixed LIKE t_rollback;
+      """;
+  private static final String MARIADB_ROWS =
+      "INSERT INTO t_rollback VALUES (1000, 0); INSERT INTO t_rollback_fixed VALUES (1000, 0)";
+
+  private String postgresqlUrl = "";
+  private String mariadbUrl = "";
+
+  @Test
+  void decidesOnlyWhatTheRecordingSupports() throws Exception {
+    Path noScripts = Files.createDirectory(directory.resolve("servers"));
+    startProcess(
+        "redis", "redis-server", "--bind", "127.0.0.1", "--port", servicePort + 1, "--save", "");
+    waitForPort(servicePort + 1);
+    try (StoreSet postgresql = SqlFixture.createStores(noScripts);
+        StoreSet mariadb = SqlFixture.createStores(noScripts);
+        Jedis redis = new Jedis("127.0.0.1", servicePort + 1)) {
+      postgresqlUrl = LocalServers.startDatabase(postgresql, "postgresql");
+      executeScript(postgresqlUrl, POSTGRESQL_SCHEMA + POSTGRESQL_ROWS);
+      String serverUrl = LocalServers.startDatabase(mariadb, "mariadb");
+      executeScript(serverUrl, "CREATE DATABASE users; USE users;" + MARIADB_SCHEMA + MARIADB_ROWS);
+      mariadbUrl = serverUrl.replace("/shop", "/users");
+      for (String key : List.of("mutex:1000", "mutex-fixed:1000")) {
+        redis.set(key, "4250");
+        redis.rpush(key + ":token", "free");
+      }
+      Files.writeString(directory.resolve("shop.sql"), POSTGRESQL_SCHEMA);
+      Files.writeString(directory.resolve("users.sql"), MARIADB_SCHEMA);
+      startService(
+          writeConfiguration(
+              "cluster", Map.of("databases", Map.of("shop", "shop.sql", "users", "users.sql"))));
+
+      // Loads the SQL parser and the constraints.
+      assertThat(sendRequest("unindexed", 1).join()).isEqualTo(204);
+      executeScript(postgresqlUrl, "CREATE UNIQUE INDEX ON t_late (customer_id)");
+      sendRequests(List.of("mutex", "mutex-fixed"), 2);
+      for (String scenario : List.of("late", "partition", "unindexed")) {
+        sendNearMiss(scenario);
+      }
+      sendRequests(
+          List.of("average", "average-fixed", "copy", "decision", "rollback", "rollback-fixed"), 2);
+      assertThat(
+              Stream.of("collation", "collation-fixed")
+                  .flatMap(
+                      scenario ->
+                          Stream.of(sendRequest(scenario, 1000), sendRequest(scenario, 1001)))
+                  .toList())
+          .map(CompletableFuture::join)
+          .containsExactlyInAnyOrder(204, 204, 204, 409);
+
+      List<String> bugs = List.of("mutex", "average", "rollback", "collation", "copy", "unindexed");
+      waitForVerdicts(bugs, listFixedTwins(bugs.subList(0, 4)), "refuted");
+      waitForVerdicts(bugs, List.of("decision", "late", "partition"), "inconclusive");
+      assertThat(listFindings().toString())
+          .contains(
+              "does not show column level",
+              "t_late has UNIQUE (customer_id)",
+              "UNIQUE (customer_id) on every partition");
+    }
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of(
+        "-cp",
+        CLASS_PATH,
+        SeedScenarios.class.getName(),
+        servicePort,
+        servicePort + 1,
+        postgresqlUrl,
+        mariadbUrl);
+  }
+
+  /** The second request sees the first one's row, so production never refuses an insert. */
+  private void sendNearMiss(String scenario) throws SQLException {
+    CompletableFuture<Integer> first = sendRequest(scenario, ENTITY_ID);
+    try (Connection connection = DriverManager.getConnection(postgresqlUrl, "root", "")) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  connection
+                      .createStatement()
+                      .executeQuery(
+                          "SELECT 1 FROM t_" + scenario + " WHERE customer_id = " + ENTITY_ID)
+                      .next());
+    }
+    assertThat(List.of(sendRequest(scenario, ENTITY_ID).join(), first.join()))
+        .containsExactly(409, 204);
+  }
+
+  private static void executeScript(String url, String script) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url, "root", "")) {
+      connection.createStatement().execute(script);
+    }
+  }
+}
