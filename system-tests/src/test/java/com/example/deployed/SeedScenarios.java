@@ -109,37 +109,40 @@ public final class SeedScenarios {
   }
 
   /**
-   * Only a second credit reads the profile's address and level, which production's race therefore
-   * never does.
+   * An odd id reads the profile if it finds no balance. In production it comes late, and never
+   * does.
    */
   private void creditAndLabel(Connection connection) throws SQLException, InterruptedException {
-    execute(connection, "SELECT id FROM profiles WHERE id = " + id);
-    long balance = Long.parseLong(execute(connection, "SELECT balance FROM @ WHERE id = " + id));
-    long amount = 170;
-    if (balance > 0 && scenario.equals("decision")) {
-      amount += Long.parseLong(execute(connection, "SELECT level FROM profiles WHERE id = " + id));
-    } else if (balance > 0) {
-      execute(
-          connection,
-          "INSERT INTO labels (address) VALUES ('"
-              + execute(connection, "SELECT address FROM profiles WHERE id = " + id)
-              + "')");
+    String filter = " WHERE id = " + (id - id % 2);
+    execute(connection, "SELECT id FROM profiles" + filter);
+    Thread.sleep(id % 2 * 2 * OVERLAP_MILLIS);
+    long balance = Long.parseLong(execute(connection, "SELECT balance FROM @" + filter));
+    if (balance == 0 && id % 2 == 1) {
+      if (scenario.equals("decision")) {
+        balance = Long.parseLong(execute(connection, "SELECT level FROM profiles" + filter));
+      } else {
+        String address = execute(connection, "SELECT address FROM profiles" + filter);
+        execute(connection, "UPDATE @ SET label = '" + address + "'" + filter);
+      }
     }
-    Thread.sleep(OVERLAP_MILLIS);
-    execute(connection, "UPDATE @ SET balance = " + (balance + amount) + " WHERE id = " + id);
+    execute(connection, "UPDATE @ SET balance = " + (balance + 170) + filter);
   }
 
-  /** Correct only because of a unique index. */
+  /**
+   * Correct only because of a unique index. An odd id comes late, so production refuses no insert.
+   */
   private void claimOnce(Connection connection) throws SQLException, InterruptedException {
+    long customerId = id / 2;
+    Thread.sleep(id % 2 * 2 * OVERLAP_MILLIS);
     boolean claimed =
-        execute(connection, "SELECT amount FROM @ WHERE customer_id = " + id).isEmpty()
+        execute(connection, "SELECT amount FROM @ WHERE customer_id = " + customerId).isEmpty()
             && execute(
                     connection,
                     "INSERT INTO @ (customer_id, amount) VALUES ("
-                        + id
+                        + customerId
                         + ", 170) ON CONFLICT DO NOTHING")
                 .equals("1");
-    Thread.sleep(4 * OVERLAP_MILLIS);
+
     if (!claimed) {
       throw new ScenarioServer.Refusal();
     }

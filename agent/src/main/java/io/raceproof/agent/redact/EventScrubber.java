@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Removes from one entry's events the credentials that were recognized only later: a login stores
@@ -67,7 +69,23 @@ public final class EventScrubber {
     return event
         .withOperation(scrubbed)
         .withAccesses(
-            event.accesses().stream().map(access -> scrubAccess(access, contentChanged)).toList());
+            removeFoldedCopies(event.accesses())
+                .map(access -> scrubAccess(access, contentChanged))
+                .toList());
+  }
+
+  /**
+   * The lower-case copy of a key would keep a credential that only its original spelling matches.
+   */
+  private Stream<Access> removeFoldedCopies(List<Access> accesses) {
+    Set<String> copies = new HashSet<>();
+    for (Access access : accesses) {
+      String key = access.resource().key();
+      if (!scrubText(key).equals(key) && !SqlValue.foldText(key).equals(key)) {
+        copies.add(SqlValue.foldText(key));
+      }
+    }
+    return accesses.stream().filter(access -> !copies.contains(access.resource().key()));
   }
 
   private Bytes scrubBytes(Bytes content) {

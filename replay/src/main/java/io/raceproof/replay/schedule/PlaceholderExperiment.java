@@ -43,6 +43,13 @@ public final class PlaceholderExperiment {
 
   private final Map<List<String>, Boolean> independenceByPath = new HashMap<>();
 
+  private final boolean enabled;
+
+  /** Unless {@code enabled}, it tests and clears nothing, as suits runs on altered inputs. */
+  PlaceholderExperiment(boolean enabled) {
+    this.enabled = enabled;
+  }
+
   /** Repeats a run from the seed with some entries replaced. */
   interface Repetition {
     RunResult executeRun(List<StoreState.Entry> replacements) throws IOException;
@@ -60,7 +67,7 @@ public final class PlaceholderExperiment {
    * tested.
    */
   List<Placeholder> listUntested(List<RunStep> steps, List<UnknownRead> reads) {
-    return independenceByPath.containsKey(describePath(steps)) || !isTestable(reads)
+    return !enabled || independenceByPath.containsKey(describePath(steps)) || !isTestable(reads)
         ? List.of()
         : reads.stream().flatMap(read -> read.placeholders().stream()).distinct().toList();
   }

@@ -23,7 +23,14 @@ public record RunContext(
     boolean recordedBuild) {
   public RunContext withSeed(Seed replacement) {
     return new RunContext(
-        testbed, stores, plan, replacement, outsideOrder, counterparts, recordedBuild);
+        testbed,
+        stores,
+        plan,
+        replacement,
+        outsideOrder,
+        counterparts,
+        new PlaceholderExperiment(/* enabled= */ false),
+        recordedBuild);
   }
 
   public RunContext withPlan(ReplayPlan replacement) {
@@ -34,6 +41,7 @@ public record RunContext(
         seed,
         new OutsideOrder(replacement),
         new Counterparts(replacement),
+        new PlaceholderExperiment(/* enabled= */ false),
         recordedBuild);
   }
 
@@ -49,7 +57,7 @@ public record RunContext(
         seed,
         new OutsideOrder(plan),
         new Counterparts(plan),
-        new PlaceholderExperiment(),
+        new PlaceholderExperiment(/* enabled= */ true),
         recordedBuild);
   }
 }

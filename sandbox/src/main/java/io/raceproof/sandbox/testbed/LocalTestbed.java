@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * JVM exits, and is confined to the thread that created it.
  */
 public final class LocalTestbed implements Testbed {
+  private static final Duration STORE_CLOCK_SHIFT = Duration.ofSeconds(1);
+
   private final ServiceDirectory directory;
   private final WaitTable waits = new WaitTable();
   private final ProcessPool pool;
@@ -152,6 +154,9 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public void beginRun(List<Trace> recordedTraces, Perturbation perturbation) {
+    if (perturbation != Perturbation.NONE) {
+      stores.shiftClocks(STORE_CLOCK_SHIFT);
+    }
     run = new RunState(recordedTraces, perturbation, waits::allocateGateId, stores);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);

@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the JDBC hook records, and that the application sees no difference, on every driver. */
@@ -48,8 +49,15 @@ abstract class RecordingContract extends SqlFixture {
               assertThat(SqlResult.decodeAll(command.operation().response()))
                   .hasToString("[(id=7, quantity=4), (id=8, quantity=9)]");
               assertThat(describeAccesses(command))
-                  .containsExactly(
-                      "READ stock:sku=A", "READ stock:sku=B", "READ stock:id=7", "READ stock:id=8");
+                  .containsExactlyElementsOf(
+                      appendOnMysql(
+                          List.of(
+                              "READ stock:sku=A",
+                              "READ stock:sku=B",
+                              "READ stock:id=7",
+                              "READ stock:id=8"),
+                          "READ stock:sku=a",
+                          "READ stock:sku=b"));
             });
   }
 
@@ -133,7 +141,10 @@ abstract class RecordingContract extends SqlFixture {
   @Test
   void duplicateKeyIsAFailedClaim() {
     Event insert = recordRequest(production, "INSERT INTO rates (country) VALUES ('DE')").get(0);
-    assertThat(describeAccesses(insert)).containsExactly("FAILED_CLAIM rates:country=DE");
+    assertThat(describeAccesses(insert))
+        .containsExactlyElementsOf(
+            appendOnMysql(
+                List.of("FAILED_CLAIM rates:country=DE"), "FAILED_CLAIM rates:country=de"));
     assertThat(SqlResult.decodeAll(insert.operation().response()))
         .containsExactly(SqlResult.ofError(SqlResult.UNIQUE_VIOLATION));
   }
@@ -156,5 +167,11 @@ abstract class RecordingContract extends SqlFixture {
   void unparsedStatementIsCountedWithoutItsValues() {
     recordRequest(production, "SELECT abs(-12345)");
     assertThat(recorder.getUnwatched()).containsExactly("unparsed SQL: SELECT abs(-?)");
+  }
+
+  private List<String> appendOnMysql(List<String> accesses, String... foldedAccesses) {
+    return product.equals("postgresql")
+        ? accesses
+        : Stream.concat(accesses.stream(), Stream.of(foldedAccesses)).toList();
   }
 }

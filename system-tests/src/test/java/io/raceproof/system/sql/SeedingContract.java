@@ -11,8 +11,10 @@ import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.server.SqlDriver;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -199,6 +201,27 @@ abstract class SeedingContract extends RecordingContract {
     deriveSeed(recorded);
     assertThat(describeResults(recordRequest(sandbox, "SELECT id FROM stock")))
         .containsExactly("(id=11)");
+  }
+
+  @Test
+  void serverClockIsEqualInAllRunsUnlessShifted() throws IOException {
+    Assumptions.assumeFalse(product.equals("postgresql"));
+    List<Event> recorded = recordRequest(production, "SELECT id FROM stock WHERE id = 7");
+    Seed seed = deriveSeed(recorded);
+    recorder.setSandbox(sandboxStores.getServer(recorded.get(0).operation())::executeOperation);
+    String query = "SELECT now(6) FROM stock";
+    List<List<String>> times = new ArrayList<>();
+    for (int shiftSeconds : List.of(0, 0, 1)) {
+      seed.resetStores();
+      sandboxStores.shiftClocks(Duration.ofSeconds(shiftSeconds));
+      times.add(describeResults(recordRequest(sandbox, query, query)));
+    }
+    recorder.setSandbox(pending -> null);
+
+    assertThat(times.get(0))
+        .doesNotHaveDuplicates()
+        .isEqualTo(times.get(1))
+        .doesNotContainAnyElementsOf(times.get(2));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.raceproof.system.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.example.deployed.SeedScenarios;
 import io.raceproof.stores.api.StoreSet;
@@ -25,11 +24,10 @@ class SeedVerdictIT extends VerdictFixture {
       """
       CREATE TABLE t_average (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL);
       CREATE TABLE t_average_fixed (LIKE t_average INCLUDING ALL);
-      CREATE TABLE t_copy (LIKE t_average INCLUDING ALL);
+      CREATE TABLE t_copy (LIKE t_average INCLUDING ALL, label TEXT);
       CREATE TABLE t_decision (LIKE t_average INCLUDING ALL);
       CREATE TABLE ratings (id SERIAL PRIMARY KEY, product_id BIGINT, stars BIGINT);
       CREATE TABLE profiles (id BIGINT PRIMARY KEY, address TEXT, level INT NOT NULL);
-      CREATE TABLE labels (id SERIAL PRIMARY KEY, address TEXT);
       CREATE TABLE t_unindexed (customer_id BIGINT, amount DECIMAL(9, 2), id SERIAL PRIMARY KEY);
       CREATE TABLE t_late (LIKE t_unindexed INCLUDING ALL);
       CREATE TABLE t_partition (LIKE t_unindexed INCLUDING DEFAULTS) PARTITION BY LIST (amount);
@@ -49,11 +47,12 @@ class SeedVerdictIT extends VerdictFixture {
       """
       CREATE TABLE t_collation (id SERIAL PRIMARY KEY, name VARCHAR(9), bonus DECIMAL(9, 2));
       CREATE TABLE t_collation_fixed (id SERIAL PRIMARY KEY, name VARCHAR(9) UNIQUE, bonus DECIMAL(9, 2));
-      CREATE TABLE t_rollback (id BIGINT PRIMARY KEY, balance BIGINT) ENGINE = MyISAM;
+      CREATE TABLE t_rollback (id BIGINT PRIMARY KEY, balance BIGINT,
+        changed_at TIMESTAMP DEFAULT now() ON UPDATE now()) ENGINE = MyISAM;
       CREATE TABLE t_rollback_fixed LIKE t_rollback;
       """;
   private static final String MARIADB_ROWS =
-      "INSERT INTO t_rollback VALUES (1000, 0); INSERT INTO t_rollback_fixed VALUES (1000, 0)";
+      "INSERT INTO t_rollback VALUES (1000, 0, now()); INSERT INTO t_rollback_fixed SELECT * FROM t_rollback";
 
   private String postgresqlUrl = "";
   private String mariadbUrl = "";
@@ -86,18 +85,10 @@ class SeedVerdictIT extends VerdictFixture {
       assertThat(sendRequest("unindexed", 1).join()).isEqualTo(204);
       executeScript(postgresqlUrl, "CREATE UNIQUE INDEX ON t_late (customer_id)");
       sendRequests(List.of("mutex", "mutex-fixed"), 2);
-      for (String scenario : List.of("late", "partition", "unindexed")) {
-        sendNearMiss(scenario);
-      }
-      sendRequests(
-          List.of("average", "average-fixed", "copy", "decision", "rollback", "rollback-fixed"), 2);
-      assertThat(
-              Stream.of("collation", "collation-fixed")
-                  .flatMap(
-                      scenario ->
-                          Stream.of(sendRequest(scenario, 1000), sendRequest(scenario, 1001)))
-                  .toList())
-          .map(CompletableFuture::join)
+      assertThat(sendPairs("late", "partition", "unindexed")).containsOnly(204, 409);
+      assertThat(sendPairs("copy", "decision")).containsOnly(204);
+      sendRequests(List.of("average", "average-fixed", "rollback", "rollback-fixed"), 2);
+      assertThat(sendPairs("collation", "collation-fixed"))
           .containsExactlyInAnyOrder(204, 204, 204, 409);
 
       List<String> bugs = List.of("mutex", "average", "rollback", "collation", "copy", "unindexed");
@@ -123,22 +114,13 @@ class SeedVerdictIT extends VerdictFixture {
         mariadbUrl);
   }
 
-  /** The second request sees the first one's row, so production never refuses an insert. */
-  private void sendNearMiss(String scenario) throws SQLException {
-    CompletableFuture<Integer> first = sendRequest(scenario, ENTITY_ID);
-    try (Connection connection = DriverManager.getConnection(postgresqlUrl, "root", "")) {
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  connection
-                      .createStatement()
-                      .executeQuery(
-                          "SELECT 1 FROM t_" + scenario + " WHERE customer_id = " + ENTITY_ID)
-                      .next());
-    }
-    assertThat(List.of(sendRequest(scenario, ENTITY_ID).join(), first.join()))
-        .containsExactly(409, 204);
+  private List<Integer> sendPairs(String... scenarios) {
+    return Stream.of(scenarios)
+        .flatMap(scenario -> Stream.of(sendRequest(scenario, 1000), sendRequest(scenario, 1001)))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
   }
 
   private static void executeScript(String url, String script) throws SQLException {

@@ -10,10 +10,13 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -26,6 +29,13 @@ final class ConstraintMonitor {
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
   private static final int MAX_IDLE_INTERVAL_COUNT = 60;
   private static final long BACKOFF_STEP_MILLIS = 50;
+  private static final long CHECK_SPACING_MILLIS = 1000;
+  private static final int CHECK_BURST_COUNT = 10;
+  private static final long MIN_SUSTAINED_INTERVAL_MILLIS = 5000;
+
+  /** The ratio of the interval between sustained checks to the duration of one. */
+  private static final int CHECK_COST_FACTOR = 200;
+
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
   private static final ScheduledExecutorService EXECUTOR =
       Executors.newSingleThreadScheduledExecutor(
@@ -38,6 +48,14 @@ final class ConstraintMonitor {
   private volatile long backoffMillis;
   private volatile boolean used;
   private int idleIntervalCount;
+  private volatile long nextCheckMillis;
+  private volatile long shortestReadMillis = Long.MAX_VALUE / CHECK_COST_FACTOR;
+  private volatile CompletableFuture<?> awaitedCheck = CompletableFuture.allOf();
+  private volatile long checkDeadlineMillis;
+  private CompletableFuture<?> latestCheck = awaitedCheck;
+
+  /** The time until which earlier checks have used up the budget. */
+  private long budgetMillis;
 
   private ConstraintMonitor(Schema schema, Callable<Connection> connector) {
     this.schema = schema;
@@ -70,6 +88,47 @@ final class ConstraintMonitor {
   SchemaConstraints getConstraints() {
     if (!used) {
       used = true;
+    }
+    return constraints;
+  }
+
+  /** Has the constraints read again if the budget allows, since another process may change them. */
+  void noteWrite() {
+    if (System.currentTimeMillis() >= nextCheckMillis) {
+      startCheck();
+    }
+  }
+
+  private synchronized void startCheck() {
+    long nowMillis = System.currentTimeMillis();
+    if (nowMillis < nextCheckMillis || !latestCheck.isDone()) {
+      return;
+    }
+    long intervalMillis =
+        Math.max(
+            MIN_SUSTAINED_INTERVAL_MILLIS,
+            Math.min(REFRESH_INTERVAL.toMillis(), CHECK_COST_FACTOR * shortestReadMillis));
+    budgetMillis =
+        Math.max(budgetMillis, nowMillis - CHECK_BURST_COUNT * intervalMillis) + intervalMillis;
+    try (Activation ignored = Tracer.suppress()) {
+      latestCheck = CompletableFuture.runAsync(this::readConstraints, EXECUTOR);
+    }
+    // The events of a busy writer must not queue behind a check.
+    if (budgetMillis < nowMillis) {
+      checkDeadlineMillis = nowMillis + CHECK_SPACING_MILLIS;
+      awaitedCheck = latestCheck;
+    }
+    nextCheckMillis = Math.max(nowMillis + CHECK_SPACING_MILLIS, budgetMillis);
+  }
+
+  /** Waits briefly for the check that a write started. Never call it on a request's thread. */
+  SchemaConstraints awaitConstraints() {
+    try {
+      awaitedCheck.get(checkDeadlineMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      // The previous read stands.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
     return constraints;
   }

@@ -1,7 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRequest.Kind;
@@ -160,14 +159,14 @@ final class Session {
   private @Nullable Object executeAccesses(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
     if (commitsEachStatement()) {
-      return createCommand(Kind.AUTOCOMMIT, selectConstraints(statements))
+      return createCommand(Kind.AUTOCOMMIT, noteWrites(statements))
           .executeStatements(statements, source, call, execution -> {});
     }
     Transaction open = openTransaction();
     if (!AgentRuntime.getBackend().isEnabled()) {
       open.markIncomplete();
     }
-    return createCommand(Kind.EXECUTE, selectConstraints(statements))
+    return createCommand(Kind.EXECUTE, noteWrites(statements))
         .executeStatements(
             statements,
             source,
@@ -213,46 +212,38 @@ final class Session {
     }
   }
 
-  /**
-   * Returns the schema's digest, and the constraints of the tables that {@code statements} write;
-   * null for queries.
-   */
-  private @Nullable SchemaConstraints selectConstraints(List<SqlStatement> statements) {
+  private WrittenTables noteWrites(List<SqlStatement> statements) {
     if (connector == null) {
-      return null;
+      return WrittenTables.NONE;
     }
-    String digest = null;
-    Map<String, List<String>> byTable = new HashMap<>();
+    Map<String, ConstraintMonitor> monitors = new HashMap<>();
     for (SqlStatement statement : statements) {
       StatementModel model = Templates.getModelNow(statement);
       if (model.kind().isWrite()) {
         TableScan target = model.getTarget();
-        ConstraintMonitor monitor =
+        monitors.put(
+            target.table(),
             ConstraintMonitor.getMonitor(
-                identity, target.resolveSchema(server.schema()), connector);
-        SchemaConstraints schema = monitor.getConstraints();
-        digest = schema.digest();
-        List<String> constraints = schema.byTable().get(target.table());
-        if (constraints == null) {
-          monitor.requestRefresh();
-        } else {
-          byTable.put(target.table(), constraints);
-        }
+                identity, target.resolveSchema(server.schema()), connector));
       } else if (model.kind() == StatementModel.Kind.UNPARSED) {
-        digest =
-            ConstraintMonitor.getMonitor(identity, server.schema(), connector)
-                .getConstraints()
-                .digest();
+        monitors.put("", ConstraintMonitor.getMonitor(identity, server.schema(), connector));
       }
     }
-    return digest == null ? null : new SchemaConstraints(digest, byTable);
+    monitors.forEach(
+        (table, monitor) -> {
+          monitor.noteWrite();
+          if (!monitor.getConstraints().byTable().containsKey(table) && !table.isEmpty()) {
+            monitor.requestRefresh();
+          }
+        });
+    return new WrittenTables(monitors);
   }
 
   private SqlCommand createCommand(Kind kind) {
-    return createCommand(kind, null);
+    return createCommand(kind, WrittenTables.NONE);
   }
 
-  private SqlCommand createCommand(Kind kind, @Nullable SchemaConstraints constraints) {
+  private SqlCommand createCommand(Kind kind, WrittenTables tables) {
     SqlEndpoint.Target target = endpoint.getTarget();
     return new SqlCommand(
         identity.equals(endpoint.getAddress())
@@ -261,9 +252,9 @@ final class Session {
         new SqlSession(
             server.withRoute(target.route()),
             transaction == null ? 0 : transaction.getId(),
-            snapshotReads,
-            constraints),
-        kind);
+            snapshotReads),
+        kind,
+        tables);
   }
 
   private void noteIsolationClause(String template) {

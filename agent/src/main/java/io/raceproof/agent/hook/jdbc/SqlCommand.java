@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.EventContent;
@@ -7,8 +8,10 @@ import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlClassifier;
+import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +37,14 @@ final class SqlCommand {
   private static final SqlResult EXPECTED_RESULT = SqlResult.ofUpdateCount(SqlResult.UNKNOWN_COUNT);
   private static final int MAX_DESCRIPTION_LENGTH = 120;
   private static final ThreadLocal<@Nullable TraceClassifiers> CLASSIFIERS = new ThreadLocal<>();
+
+  /** A function whose value an intervening statement would change. */
+  private static final Pattern PREVIOUS_RESULT = Pattern.compile("(?i)(found_rows|row_count) ?\\(");
+
   private final SqlContent.Header header;
 
-  SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
-    header = new SqlContent.Header(identity, session, kind);
+  SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
+    header = new SqlContent.Header(identity, session, kind, tables);
   }
 
   static void countUnwatched(String description) {
@@ -74,6 +82,7 @@ final class SqlCommand {
     }
     return recordCall(
         expected,
+        source,
         call,
         (returned, failure) -> {
           List<Execution> executions =
@@ -87,6 +96,7 @@ final class SqlCommand {
   @Nullable Object settleWrites(List<Execution> writes, DriverCall call) throws Throwable {
     return recordCall(
         writes,
+        null,
         call,
         (returned, failure) ->
             failure == null
@@ -97,8 +107,9 @@ final class SqlCommand {
   }
 
   private @Nullable Object recordCall(
-      List<Execution> expected, DriverCall call, ResultSource results) throws Throwable {
-    PendingCommand command = beginCommand(expected);
+      List<Execution> expected, @Nullable Statement source, DriverCall call, ResultSource results)
+      throws Throwable {
+    PendingCommand command = beginCommand(expected, source);
     if (command == null) {
       return call.invokeDriver();
     }
@@ -120,7 +131,8 @@ final class SqlCommand {
     return returned;
   }
 
-  private @Nullable PendingCommand beginCommand(List<Execution> expected) {
+  private @Nullable PendingCommand beginCommand(
+      List<Execution> expected, @Nullable Statement source) {
     try {
       Task task = Tracer.getOrStartTask();
       if (task == null) {
@@ -144,11 +156,29 @@ final class SqlCommand {
       if (AgentRuntime.getBackend().isReplay()) {
         EventContent pending = content.createContent(task.getRedactor());
         command.gate(pending.operation(), pending.accesses()).join();
+        if (source != null
+            && header.identity().dialect() == SqlDialect.MYSQL
+            && !PREVIOUS_RESULT.matcher(operation).find()) {
+          setServerClock(source, pending.operation());
+        }
       }
       return new PendingCommand(command, content);
     } catch (RuntimeException | Error failure) {
       reportFailure(failure);
       return null;
+    }
+  }
+
+  /** Gives the session the time that the sandbox assigns to the {@code pending} statement. */
+  private static void setServerClock(Statement source, Operation pending) {
+    Operation reply = AgentRuntime.getBackend().executeOperation(pending);
+    if (reply != null) {
+      try (Activation ignored = Tracer.suppress();
+          Statement statement = source.getConnection().createStatement()) {
+        statement.execute("SET timestamp = " + reply.response().toUtf8());
+      } catch (SQLException connectionUnusable) {
+        // The service's own statement reports the failure.
+      }
     }
   }
 

@@ -8,7 +8,9 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlClassifier;
+import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
@@ -45,7 +47,7 @@ record SqlContent(
         header.createOperation(statements, response, completion),
         completion == Completion.PENDING
             ? classifier.predictAccesses(header.kind, redacted)
-            : classifier.classifyRequest(header.kind, redacted),
+            : classifier.classifyRequest(header.getEffectiveKind(), redacted),
         List.of());
   }
 
@@ -89,7 +91,19 @@ record SqlContent(
   }
 
   /** Where, and in which transaction, a command executes. */
-  record Header(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind) {
+  record Header(
+      SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
+    /** A write to a table without transactions takes effect at once. */
+    SqlRequest.Kind getEffectiveKind() {
+      SchemaConstraints constraints =
+          kind == SqlRequest.Kind.EXECUTE && identity.dialect() == SqlDialect.MYSQL
+              ? tables.awaitConstraints()
+              : null;
+      return constraints != null && constraints.hasNonTransactionalTable()
+          ? SqlRequest.Kind.AUTOCOMMIT
+          : kind;
+    }
+
     Operation createOperation(
         List<SqlStatement> statements, Bytes response, Completion completion) {
       return new Operation(
@@ -98,7 +112,12 @@ record SqlContent(
           new SqlRequest(kind, statements).toBytes(),
           response,
           completion,
-          session.toBytes());
+          new SqlSession(
+                  session.server(),
+                  session.transactionId(),
+                  session.snapshotReads(),
+                  completion == Completion.PENDING ? null : tables.awaitConstraints())
+              .toBytes());
     }
   }
 }

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import java.io.IOException;
+import java.time.Duration;
 
 /** A private server that holds keys or rows. */
 public interface PrivateStore extends PrivateServer {
@@ -29,4 +30,10 @@ public interface PrivateStore extends PrivateServer {
   default boolean canProceed(Operation command) throws IOException {
     return true;
   }
+
+  /**
+   * Makes the server's clock differ from that of unshifted runs, by {@code offset} if it can, until
+   * the next reset.
+   */
+  default void shiftClock(Duration offset) {}
 }

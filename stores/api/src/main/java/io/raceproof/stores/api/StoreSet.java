@@ -13,6 +13,7 @@ import io.raceproof.protocol.run.StoreState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -286,6 +287,11 @@ public final class StoreSet implements Closeable {
     for (PrivateStore store : listStores(root -> true)) {
       store.shiftSequences();
     }
+  }
+
+  /** As {@link PrivateStore#shiftClock}, on every server. Call it after a reset. */
+  public synchronized void shiftClocks(Duration offset) {
+    listStores(root -> true).forEach(store -> store.shiftClock(offset));
   }
 
   /** Expires {@code key}; returns false if it is absent or has no time to live. */

@@ -11,6 +11,7 @@ import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
@@ -24,10 +25,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the JDBC hook in the test's own process, and collects what it records. */
 public final class JdbcRecorder implements Backend {
   private final Redactor redactor;
+  private Function<Operation, @Nullable Operation> sandbox = pending -> null;
   private final HybridClock clock = HybridClock.createSystemClock();
   private final List<Event> commands = new ArrayList<>();
   private final List<String> unwatched = new ArrayList<>();
@@ -115,6 +119,16 @@ public final class JdbcRecorder implements Backend {
     if (event.kind() == EventKind.COMMAND) {
       commands.add(event);
     }
+  }
+
+  /** Sets what answers the hook's requests to the sandbox. */
+  public void setSandbox(Function<Operation, @Nullable Operation> replacement) {
+    sandbox = replacement;
+  }
+
+  @Override
+  public @Nullable Operation executeOperation(Operation pending) {
+    return sandbox.apply(pending);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What makes a schema refuse or alter a write, as {@link ConstraintReader} describes it.
@@ -28,6 +29,15 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
 
   /** Describes a table whose triggers, if it has any, the user may not see. */
   public static final String HIDDEN_TRIGGERS = "HIDDEN TRIGGERS";
+
+  private static final Set<String> NON_TRANSACTIONAL_ENGINES =
+      Set.of("ENGINE (myisam)", "ENGINE (aria)", "ENGINE (memory)");
+
+  public boolean hasNonTransactionalTable() {
+    return byTable.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(NON_TRANSACTIONAL_ENGINES::contains);
+  }
 
   /** Whether the descriptions include collations, indirect constraints and hidden triggers. */
   public boolean isExtended() {

@@ -67,7 +67,7 @@ public record SqlValue(Type type, String text) {
     return type == Type.TEXT ? ofText(foldText(text)) : this;
   }
 
-  static String foldText(String text) {
+  public static String foldText(String text) {
     String lowerCase = text.toLowerCase(Locale.ROOT);
     return lowerCase.chars().allMatch(character -> character < 0x80)
         ? lowerCase

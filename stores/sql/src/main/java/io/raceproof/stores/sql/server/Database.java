@@ -38,6 +38,7 @@ final class Database implements AutoCloseable {
   private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
   private final Spellings spellings = new Spellings();
   private final RowCodec codec = new RowCodec();
+  private boolean wholeSecondTimes;
   private List<Table> tables = List.of();
   private List<List<SqlValue>> schemaVersion = List.of();
 
@@ -63,6 +64,7 @@ final class Database implements AutoCloseable {
       advanceSequences();
       schemaVersion = Queries.listRows(connection, server.getSchemaVersionQuery());
       constraintsBySchema.clear();
+      wholeSecondTimes = server.storesRealSeconds(connection);
       tables = new SchemaReader(server, connection, spellings).readTables();
       for (Table table : tables) {
         if (!baselines.containsKey(table.quotedName())) {
@@ -80,6 +82,10 @@ final class Database implements AutoCloseable {
   void shiftSequences() throws SQLException {
     AtomicInteger sequenceIndex = new AtomicInteger();
     server.advanceSequences(connection, () -> 17 * (1 + sequenceIndex.getAndIncrement() % 8));
+  }
+
+  boolean hasWholeSecondTimes() {
+    return wholeSecondTimes;
   }
 
   RowCodec getCodec() {

@@ -167,6 +167,14 @@ final class PostgresServer implements SqlServer {
   }
 
   @Override
+  public boolean storesRealSeconds(Connection connection) throws SQLException {
+    return !Queries.listRows(
+            connection,
+            "SELECT 1 FROM pg_attribute WHERE atttypid IN ('timestamp'::regtype, 'timestamptz'::regtype) AND atttypmod = 0 LIMIT 1")
+        .isEmpty();
+  }
+
+  @Override
   public List<String> listPartitions(Connection connection) throws SQLException {
     return Queries.listTexts(connection, "SELECT relname FROM pg_class WHERE relispartition");
   }

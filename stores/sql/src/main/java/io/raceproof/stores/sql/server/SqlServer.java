@@ -46,6 +46,11 @@ interface SqlServer extends Closeable {
     return true;
   }
 
+  /** Whether a column may keep the server's real clock in whole seconds. */
+  default boolean storesRealSeconds(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Returns the names of the tables whose rows also belong to a partitioned table. */
   List<String> listPartitions(Connection connection) throws SQLException;
 

@@ -2,11 +2,13 @@ package io.raceproof.stores.sql.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.io.LoopbackPorts;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +51,12 @@ final class SqlStore implements PrivateStore {
 
   /** The first failure of each database's scripts, by its name. */
   private final Map<String, String> scriptErrors = new HashMap<>();
+
+  private final StatementClock clock = new StatementClock();
+  private boolean clockShifted;
+
+  /** When the latest run with an unshifted clock had ended. */
+  private long unshiftedEndMillis;
 
   private @Nullable SqlServer server;
   private ServerSeed loadedSeed = new ServerSeed(List.of(), event -> false);
@@ -110,10 +120,36 @@ final class SqlStore implements PrivateStore {
         SqlSession.fromBytes(recorded.seedHints()).server().route().alias());
   }
 
-  /** Returns a pending connection with the database that it must open. */
+  /**
+   * Returns a pending connection with the database that it must open, or a pending statement with
+   * its time as the response.
+   */
   @Override
   public synchronized Operation executeOperation(Operation pending) {
-    return pending.withTarget(resolveAlias(pending).toString());
+    return pending.request().isEmpty()
+        ? pending.withTarget(resolveAlias(pending).toString())
+        : new Operation(
+            Protocol.SQL,
+            pending.target(),
+            Bytes.EMPTY,
+            Bytes.ofUtf8(clock.takeTime()),
+            Completion.REPLIED);
+  }
+
+  /**
+   * PostgreSQL's clock cannot be set. If a column keeps only whole seconds, this waits for the
+   * next.
+   */
+  @Override
+  public synchronized void shiftClock(Duration offset) {
+    clock.advanceBy(offset);
+    clockShifted = true;
+    if (databases.values().stream().anyMatch(Database::hasWholeSecondTimes)) {
+      long nextSecondMillis = unshiftedEndMillis + 1000;
+      while (System.currentTimeMillis() < nextSecondMillis) {
+        LockSupport.parkUntil(nextSecondMillis);
+      }
+    }
   }
 
   @Override
@@ -221,6 +257,9 @@ final class SqlStore implements PrivateStore {
     public void resetStores() {
       synchronized (SqlStore.this) {
         loadedSeed = this;
+        clock.resetTo(events.stream().filter(replayed).toList());
+        unshiftedEndMillis = clockShifted ? unshiftedEndMillis : System.currentTimeMillis();
+        clockShifted = false;
         forEachDatabase(DatabaseSeed::resetDatabase);
       }
     }
