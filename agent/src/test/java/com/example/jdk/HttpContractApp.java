@@ -55,6 +55,8 @@ public final class HttpContractApp {
                     throw new UncheckedIOException(failure);
                   }
                 }));
+    server.createContext("/accept-unread", exchange -> respond(exchange, 200, "accepted"));
+    server.createContext("/reject-unread", exchange -> respond(exchange, 500, "rejected"));
     server.createContext("/call", HttpContractApp::sendCall);
     server.createContext(
         "/exit",

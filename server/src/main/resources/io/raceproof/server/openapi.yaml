@@ -58,6 +58,13 @@ paths:
     post:
       summary: Replay a finding's stored candidate, or a report's bundles, again
       responses: {"204": {description: Queued}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/services/{id}/startup-calls:
+    parameters: *id
+    get:
+      summary: Get a service's recorded start-up calls. Needs the admin token
+      responses:
+        "200": {description: One trace per call, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/status:
     get:
       summary: Get the ledger, windows, nodes, emitters and replay queue

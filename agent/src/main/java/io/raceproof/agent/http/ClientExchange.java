@@ -10,9 +10,11 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
@@ -21,11 +23,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One request that an HTTP client sends, whatever the client library. Thread-safe. */
 public final class ClientExchange implements Joinable, ContentSource {
+  /** A main thread that goes on calling runs a loop, not the start-up. */
+  private static final AtomicInteger REMAINING_STARTUP_CALLS = new AtomicInteger(64);
+
   private final Call call;
+  private final boolean startup;
   private final RequestHead head;
 
   private final BodyCapture requestBody = new BodyCapture();
@@ -54,6 +61,10 @@ public final class ClientExchange implements Joinable, ContentSource {
   public ClientExchange(Call call, RequestHead head) {
     this.call = call;
     this.head = head;
+    startup =
+        Thread.currentThread().getName().equals("main")
+            && !AgentRuntime.getBackend().isReplay()
+            && REMAINING_STARTUP_CALLS.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
     if (AgentRuntime.getBackend().isReplay()) {
       List<HttpHeader> headers = head.headers().redactHeaders(Redactor.DISABLED, null);
       call.announce(
@@ -88,7 +99,10 @@ public final class ClientExchange implements Joinable, ContentSource {
     responseHeaders = headers;
 
     bodiesAtCallee =
-        call.receiveReply(headers.getContext()) && !headers.areBodiesAtCaller() && !replay;
+        call.receiveReply(headers.getContext())
+            && !headers.areBodiesAtCaller()
+            && !replay
+            && !startup;
     boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
     responseBody.expectLength(bodiless ? 0 : headers.getContentLength());
     if (bodiesAtCallee || responseBody.isComplete()) {
@@ -188,7 +202,13 @@ public final class ClientExchange implements Joinable, ContentSource {
       response =
           new RecordedResponse(status, headers, getBody(responseBody, headers, redactor)).encode();
     }
-    return new EventContent(createOperation(request, response));
+    List<Access> accesses =
+        startup && outcome == Completion.REPLIED && status < 500
+            ? List.of(
+                StartupCalls.createAccess(
+                    AgentRuntime.getBackend().getOrigin().service(), head.method() + head.uri()))
+            : List.of();
+    return new EventContent(createOperation(request, response), accesses, List.of());
   }
 
   @Override

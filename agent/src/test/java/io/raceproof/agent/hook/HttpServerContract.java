@@ -14,6 +14,8 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -78,6 +80,25 @@ abstract class HttpServerContract {
             recorded.equals(HttpBody.of(Bytes.ofUtf8("unread")))
                 || (leftToCaller && recorded.capture() == HttpBody.Capture.TRUNCATED))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/accept-unread", "/reject-unread"})
+  void recordsAnUnreadBodyWhateverTheStatus(String path) throws Exception {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(app.getUrl()).getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              Bytes.ofUtf8(
+                      "POST " + path + " HTTP/1.1\r\nHost: shop\r\nContent-Length: 2\r\n\r\n{}")
+                  .unwrap());
+
+      Event entry = app.waitForEvent(event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, path));
+
+      assertThat(RecordedRequest.decode(entry.operation().request()).body())
+          .isEqualTo(HttpBody.of(Bytes.ofUtf8("{}")));
+    }
   }
 
   @Test

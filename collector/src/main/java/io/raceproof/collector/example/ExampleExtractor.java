@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -117,7 +118,9 @@ final class ExampleExtractor {
     for (Event event : trace.events()) {
       for (Access access : event.accesses()) {
         Resource resource = access.resource();
-        if (resource.isLock() || !(job || access.type().isRead() || isPublish(event))) {
+        if (resource.isLock()
+            || StartupCalls.isStartupCall(event)
+            || !(job || access.type().isRead() || isPublish(event))) {
           continue;
         }
         KeyTemplate keys =
@@ -141,6 +144,15 @@ final class ExampleExtractor {
       }
     }
     return List.copyOf(examples.values());
+  }
+
+  /** Returns the example of one start-up call, which is stored as a trace of its own. */
+  static ExampleSource.Example createStartupExample(Event call) {
+    long id = call.accesses().get(0).resource().hashKey();
+    KeyTemplate keys =
+        new KeyTemplate(StartupCalls.getResource(call.origin().service()).key(), true);
+    return new ExampleSource.Example(
+        new ReaderSite(id, StartupCalls.STORE, keys, 1), id, id, call.position().startMicros());
   }
 
   /** Whether an access is anything but a read that found no value. */

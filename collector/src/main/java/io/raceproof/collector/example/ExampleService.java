@@ -13,6 +13,7 @@ import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,6 +73,7 @@ public final class ExampleService implements ExampleSource {
   /** The examples on requested keys, oldest first, which are not stored. Guarded by itself. */
   private final Map<Long, List<Trace>> recentTraces = new LinkedHashMap<>();
 
+  private final Map<Long, Long> firstMainTraceIds = new HashMap<>();
   private boolean fetching;
 
   /**
@@ -212,6 +214,10 @@ public final class ExampleService implements ExampleSource {
 
   private void captureSample(Pending fetched, ExampleExtractor extractor) {
     List<Trace> traces = extractor.listCausedTraces(fetched.sample.traceId);
+    traces.stream()
+        .flatMap(trace -> trace.events().stream())
+        .filter(StartupCalls::isStartupCall)
+        .forEach(this::storeStartupCall);
     boolean delivered =
         traces.stream()
             .map(
@@ -225,11 +231,41 @@ public final class ExampleService implements ExampleSource {
     if (!delivered || !areWhole(traces)) {
       scheduleFetch(fetched.sample, fetched.attemptIndex + 1);
     }
-    if (areWhole(traces)) {
-      boolean job = traces.get(0).events().get(0).operation().protocol() == Protocol.JOB;
-      traces.forEach(trace -> sampler.markCaptured(trace, job, scheduler.getMonotonicMicros()));
+    if (!areWhole(traces)) {
+      return;
+    }
+    Event root = traces.get(0).events().get(0);
+    boolean startupCode = isStartupCode(root);
+    long resampleMicros =
+        root.operation().protocol() == Protocol.JOB
+            ? scheduler.getMonotonicMicros() + (startupCode ? 0 : SiteSampler.RESAMPLE_MICROS)
+            : Long.MAX_VALUE;
+    traces.forEach(trace -> sampler.markCaptured(trace, resampleMicros));
+    if (!startupCode) {
       updateStore(() -> storeTraces(traces, extractor));
     }
+  }
+
+  /** The work of a {@code main} method is a job only once its process has repeated it. */
+  private boolean isStartupCode(Event root) {
+    if (root.operation().protocol() != Protocol.JOB
+        || !root.operation().target().endsWith(".main")) {
+      return false;
+    }
+    if (firstMainTraceIds.size() > MAX_PENDING_COUNT) {
+      firstMainTraceIds.clear();
+    }
+    return firstMainTraceIds.computeIfAbsent(
+            root.origin().emitterId(), id -> root.position().traceId())
+        == root.position().traceId();
+  }
+
+  private void storeStartupCall(Event call) {
+    Example example = ExampleExtractor.createStartupExample(call);
+    updateStore(
+        () ->
+            store.addExamples(
+                List.of(example), List.of(new Trace(example.traceId(), List.of(call)))));
   }
 
   private void storeTraces(List<Trace> traces, ExampleExtractor extractor) throws IOException {

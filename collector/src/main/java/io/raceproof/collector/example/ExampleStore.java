@@ -4,6 +4,7 @@ import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.CompressedJson;
@@ -156,11 +157,18 @@ final class ExampleStore {
     }
   }
 
-  /** Deletes the examples that are older than {@link #MAX_AGE}. */
+  /**
+   * Deletes the examples that are older than {@link #MAX_AGE}. A start-up call stays until the next
+   * start replaces it.
+   */
   synchronized void expireExamples() throws IOException {
     long oldestMicros = TimeUnit.MILLISECONDS.toMicros(clock.millis() - MAX_AGE.toMillis());
     for (List<Entry> entries : entriesBySite.values()) {
-      removeEntries(entries, entry -> entry.example.startMicros() < oldestMicros);
+      removeEntries(
+          entries,
+          entry ->
+              entry.example.startMicros() < oldestMicros
+                  && !entry.site().store().equals(StartupCalls.STORE));
     }
     entriesBySite.values().removeIf(List::isEmpty);
   }

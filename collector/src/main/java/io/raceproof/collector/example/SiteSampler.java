@@ -29,7 +29,7 @@ final class SiteSampler {
 
   private static final int MAX_STATE_COUNT = 1 << 17;
   private static final long RESET_MICROS = TimeUnit.HOURS.toMicros(1);
-  private static final long RESAMPLE_MICROS = TimeUnit.MINUTES.toMicros(2);
+  static final long RESAMPLE_MICROS = TimeUnit.MINUTES.toMicros(2);
 
   /**
    * A site that never finds a value is scanned in this many batches, and then only at intervals.
@@ -88,11 +88,8 @@ final class SiteSampler {
     return scanDue ? scanAccesses(batch, nowMicros) : List.of();
   }
 
-  /**
-   * Records that {@code trace} is stored. With {@code resample}, a later trace of its sites is
-   * selected as well.
-   */
-  void markCaptured(Trace trace, boolean resample, long nowMicros) {
+  /** Records that {@code trace} is stored. Its sites are sampled again at {@code dueMicros}. */
+  void markCaptured(Trace trace, long dueMicros) {
     for (Event event : trace.events()) {
       for (Access access : event.accesses()) {
         State state = obtainState(AccessSite.of(event, access));
@@ -100,7 +97,7 @@ final class SiteSampler {
           boolean showsValue = ExampleExtractor.showsValue(access.type(), access.before());
           state.captured |= showsValue || !state.valueSeen;
           state.valueSeen |= showsValue;
-          state.dueMicros = resample ? nowMicros + RESAMPLE_MICROS : Long.MAX_VALUE;
+          state.dueMicros = dueMicros;
         }
       }
     }

@@ -51,7 +51,7 @@ public record Proof(
         liveServices,
         stubbedCalls,
         events,
-        examples);
+        Stream.concat(readerExamples.stream(), examples.stream()).distinct().toList());
   }
 
   /** Returns the actors' distinct endpoints, each after its service, in alphabetical order. */

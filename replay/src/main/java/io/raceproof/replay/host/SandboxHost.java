@@ -1,6 +1,7 @@
 package io.raceproof.replay.host;
 
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
@@ -52,7 +53,7 @@ public final class SandboxHost {
     stores =
         new StoreSet(
             new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
-    testbed = new LocalTestbed(settings, stores);
+    testbed = new LocalTestbed(settings, stores, workerReaders);
     stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
@@ -142,7 +143,16 @@ public final class SandboxHost {
                 .findEvent(candidate.witness().first())
                 .map(event -> event.site().endpoint())
                 .orElse(""));
-    return verdict;
+    return verdict instanceof Verdict.Confirmed confirmed ? addStartupCalls(confirmed) : verdict;
+  }
+
+  private Verdict addStartupCalls(Verdict.Confirmed confirmed) {
+    Proof proof = confirmed.proof();
+    return new Verdict.Confirmed(
+        proof.withFetchedEvidence(
+            proof.borrowedEvents(),
+            testbed.getStartupReplies().listRecordings(proof.listServices())),
+        confirmed.minimizedCandidate());
   }
 
   private Verdict replayWithRelocation(

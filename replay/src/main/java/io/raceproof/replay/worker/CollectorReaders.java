@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * The readers of one job, from all collectors. It records its answers for the proof, and repeats
  * them for equal keys. Not thread-safe.
  */
-final class CollectorReaders implements ReaderSource {
+public final class CollectorReaders implements ReaderSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectorReaders.class);
   static final int MAX_EXAMPLE_COUNT = 64;
 
@@ -53,7 +53,7 @@ final class CollectorReaders implements ReaderSource {
   private final Set<Resource> consultedKeys = new LinkedHashSet<>();
   private final Map<Long, Integer> ranksBySite = new TreeMap<>();
 
-  CollectorReaders(CollectorDirectory collectors, Executor threads) {
+  public CollectorReaders(CollectorDirectory collectors, Executor threads) {
     this.collectors = collectors;
     this.threads = threads;
   }

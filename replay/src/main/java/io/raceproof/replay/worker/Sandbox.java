@@ -74,11 +74,11 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Starts {@code service} and reports whether it became ready. */
-  public ServiceCheck checkService(String service, Configuration configuration) {
+  public ServiceCheck checkService(
+      String service, Configuration configuration, ReaderSource startupCalls) {
     try {
       return Objects.requireNonNull(
-          sendRequest(new HostRequest.CheckService(service), configuration, ReaderSource.NONE)
-              .check());
+          sendRequest(new HostRequest.CheckService(service), configuration, startupCalls).check());
     } catch (SandboxException e) {
       return ServiceCheck.ofFailure(service, e);
     }

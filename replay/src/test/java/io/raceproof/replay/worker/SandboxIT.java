@@ -13,6 +13,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.isolation.ConfinedJvm;
@@ -48,7 +49,8 @@ class SandboxIT {
     try (Sandbox sandbox =
         new Sandbox(
             createOptions().withIsolation(isolation).withUnisolatedFallback(entry -> true))) {
-      ServiceCheck check = sandbox.checkService("service", createSampleConfiguration(directory));
+      ServiceCheck check =
+          sandbox.checkService("service", createSampleConfiguration(directory), ReaderSource.NONE);
       processes = ProcessHandle.current().descendants().toList();
 
       assertThat(check.detail()).isEmpty();
@@ -63,7 +65,8 @@ class SandboxIT {
   void refusesToRunWithoutIsolation() {
     try (Sandbox sandbox = new Sandbox(createOptions().withIsolation(Isolation.NONE))) {
       ServiceCheck check =
-          sandbox.checkService("service", createConfiguration(directory, "touch", "started"));
+          sandbox.checkService(
+              "service", createConfiguration(directory, "touch", "started"), ReaderSource.NONE);
 
       assertThat(check.detail()).contains("kernel isolation is unavailable");
       assertThat(directory.resolve("started")).doesNotExist();
@@ -78,7 +81,8 @@ class SandboxIT {
             .withUnisolatedFallback(entry -> entry.command().contains("allowed"));
     try (Sandbox sandbox = new Sandbox(options)) {
       for (String fileName : List.of("allowed", "refused")) {
-        sandbox.checkService("service", createConfiguration(directory, "touch", fileName));
+        sandbox.checkService(
+            "service", createConfiguration(directory, "touch", fileName), ReaderSource.NONE);
       }
     }
 
@@ -98,7 +102,7 @@ class SandboxIT {
                 directory.resolve(version), "echo " + version + " ${MAVEN_PROJECTBASEDIR:-unset}");
         Files.move(script, directory.resolve("start.sh"), StandardCopyOption.REPLACE_EXISTING);
 
-        assertThat(sandbox.checkService("service", configuration).detail())
+        assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
             .contains(version + " unset");
       }
     }
@@ -114,7 +118,7 @@ class SandboxIT {
                 .addAccess(120, AccessType.WRITE, "stock", 1),
             new TraceBuilder(2, 100, 140).addAccess(120, AccessType.WRITE, "stock", 2));
     try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
-      sandbox.checkService("service", configuration);
+      sandbox.checkService("service", configuration, ReaderSource.NONE);
 
       assertThat(sandbox.proveCandidate(candidate, configuration))
           .isInstanceOfSatisfying(
@@ -154,17 +158,18 @@ class SandboxIT {
               "-c",
               "%s -Xlog:class+load --dry-run -cp %s java.net.http.HttpClient | grep 'http.HttpClient source'"
                   .formatted(java, jar));
-      assertThat(other.checkService("service", probe).detail()).contains("source: jrt:");
+      assertThat(other.checkService("service", probe, ReaderSource.NONE).detail())
+          .contains("source: jrt:");
 
       for (int startCount = 0; startCount < ArchiveCache.MIN_START_COUNT; startCount++) {
         Configuration changed =
             createConfiguration(
                 directory, java, "-Dstart=" + startCount, "-cp", jar.toString(), mainClass);
-        assertThat(listing.checkService("service", changed).detail()).isEmpty();
+        assertThat(listing.checkService("service", changed, ReaderSource.NONE).detail()).isEmpty();
       }
       await().atMost(TIMEOUT).until(() -> !archives.getArchivesByService().isEmpty());
 
-      assertThat(other.checkService("service", probe).detail())
+      assertThat(other.checkService("service", probe, ReaderSource.NONE).detail())
           .contains("source: shared objects file");
     }
   }
@@ -186,7 +191,9 @@ class SandboxIT {
       assertThat(
               sandbox
                   .checkService(
-                      "service", createConfiguration(directory, command.toArray(String[]::new)))
+                      "service",
+                      createConfiguration(directory, command.toArray(String[]::new)),
+                      ReaderSource.NONE)
                   .detail())
           .isEmpty();
     }
@@ -201,7 +208,8 @@ class SandboxIT {
                 .withJobTimeout(Duration.ofSeconds(2)))) {
       assertThat(
               sandbox
-                  .checkService("service", createConfiguration(directory, "sleep", "600"))
+                  .checkService(
+                      "service", createConfiguration(directory, "sleep", "600"), ReaderSource.NONE)
                   .detail())
           .contains("timeout of 2 s");
     }
@@ -228,7 +236,9 @@ class SandboxIT {
     Path directory = Path.of(arguments[0]);
     try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
       System.out.println(
-          sandbox.checkService("service", createSampleConfiguration(directory)).ready());
+          sandbox
+              .checkService("service", createSampleConfiguration(directory), ReaderSource.NONE)
+              .ready());
       Thread.sleep(2 * TIMEOUT.toMillis());
     }
   }

@@ -24,6 +24,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -53,7 +54,9 @@ final class TestbedFixture {
     stores = new StoreSet(new StoreEnvironment(directory, catalog));
     testbed =
         new LocalTestbed(
-            new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30), stores);
+            new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30),
+            stores,
+            ReaderSource.NONE);
     stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 

@@ -8,4 +8,7 @@ import java.io.IOException;
 public interface CallHandler {
   /** Blocks until the response is decided. An exception closes the caller's connection. */
   RecordedResponse handleCall(Destination destination, RecordedRequest request) throws IOException;
+
+  /** Notes a connection that was closed because its protocol is unknown. */
+  default void handleUnknownProtocol(Destination destination) {}
 }

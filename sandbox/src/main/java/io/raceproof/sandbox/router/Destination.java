@@ -8,4 +8,9 @@ import java.util.Set;
  * @param address an IP address
  * @param hostNames the names that resolve to {@code address} in the sandbox
  */
-public record Destination(String address, int port, Set<String> hostNames) {}
+public record Destination(String address, int port, Set<String> hostNames) {
+  /** Returns a host name, or else the address, with the port. */
+  public String formatAuthority() {
+    return hostNames.stream().sorted().findFirst().orElse(address) + ":" + port;
+  }
+}

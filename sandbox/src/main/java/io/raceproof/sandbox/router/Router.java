@@ -119,6 +119,8 @@ public final class Router {
         addPlaintextStore(address);
       }
       relayConnection(input, socket, stores.routeConnection(address));
+    } else if (prefix.length > 0) {
+      callHandler.handleUnknownProtocol(destination);
     }
   }
 

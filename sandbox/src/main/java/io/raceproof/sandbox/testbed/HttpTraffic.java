@@ -50,9 +50,15 @@ final class HttpTraffic implements CallHandler {
       return run.obtainCall(new EventId(context.traceId(), context.label().path()))
           .awaitResponse(request);
     }
-    Optional<RecordedResponse> response =
-        startup.isInProgress() ? startup.forwardCall(destination, request) : Optional.empty();
-    return response.orElseGet(() -> RoutedCall.createEmptyResponse(SERVICE_UNAVAILABLE));
+    return startup
+        .answerCall(destination, request)
+        .orElseGet(() -> RoutedCall.createEmptyResponse(SERVICE_UNAVAILABLE));
+  }
+
+  @Override
+  public void handleUnknownProtocol(Destination destination) {
+    startup.reportUnanswered(
+        "a connection to " + destination.formatAuthority() + " in an unsupported protocol");
   }
 
   /** Sends the request of {@code entry} with the context that its caller sent in production. */
@@ -64,8 +70,8 @@ final class HttpTraffic implements CallHandler {
               + request.method()
               + " "
               + request.getPath()
-              + " exceeded the capture limit",
-          "wait for an occurrence with a smaller request");
+              + " was not recorded in full: it was too large, could not be redacted, or had not arrived when the service answered",
+          "wait for another occurrence");
     }
     Map<String, String> credentials = process.getEntry().credentials();
     List<HttpHeader> headers = new ArrayList<>();
@@ -83,11 +89,11 @@ final class HttpTraffic implements CallHandler {
         response -> {});
   }
 
-  void forwardCall(RoutedCall call, ServiceProcess process, Event calleeEntry) {
+  void forwardCall(RoutedCall call, long traceId, ServiceProcess process, Event calleeEntry) {
     sendRequest(
         process,
         calleeEntry,
-        call.beginForwarding(),
+        currentRun.get().getAddresses().applyProxy(call.beginForwarding(), traceId, calleeEntry),
         response -> response.ifPresentOrElse(call::answer, () -> call.fail(Completion.FAILED)));
   }
 

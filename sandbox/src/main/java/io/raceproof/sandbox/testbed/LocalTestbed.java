@@ -11,6 +11,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.sandbox.router.LoopbackServer;
 import io.raceproof.sandbox.router.Router;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +41,11 @@ public final class LocalTestbed implements Testbed {
   private final WaitTable waits = new WaitTable();
   private final ProcessPool pool;
   private final Startup startup;
+  private final StartupReplies startupReplies;
+
+  /** The ports on which the catalog's services without a {@code port} turned out to listen. */
+  private final Map<String, List<Integer>> detectedPorts = new HashMap<>();
+
   private final HttpTraffic traffic;
   private final Router router;
   private final Stepper stepper;
@@ -45,14 +53,16 @@ public final class LocalTestbed implements Testbed {
   private final StoreSet stores;
   private volatile RunState run;
 
-  public LocalTestbed(TestbedSettings settings, StoreSet stores) throws IOException {
+  public LocalTestbed(TestbedSettings settings, StoreSet stores, ReaderSource startupCalls)
+      throws IOException {
 
     this.stores = stores;
     run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId, stores);
     Executor threads = Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-io"));
     pool = new ProcessPool(settings);
     directory = new ServiceDirectory(settings.catalog());
-    startup = new Startup(pool, waits, directory);
+    startupReplies = new StartupReplies(startupCalls);
+    startup = new Startup(pool, waits, directory, startupReplies);
     traffic = new HttpTraffic(startup, threads, () -> run);
     router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
     stepper = new Stepper(pool, waits, () -> run);
@@ -65,6 +75,10 @@ public final class LocalTestbed implements Testbed {
     return router;
   }
 
+  public StartupReplies getStartupReplies() {
+    return startupReplies;
+  }
+
   public ProcessPool getProcessPool() {
     return pool;
   }
@@ -75,12 +89,36 @@ public final class LocalTestbed implements Testbed {
     try {
       startProcesses(Set.of(origin));
       restartProcesses();
+      pool.getProcess(origin).requireWorkingHooks();
+      requireEntryPoint(pool.getProcess(origin));
     } catch (SandboxException e) {
       return ServiceCheck.ofFailure(service, e);
     }
     ServiceProcess process = pool.getProcess(origin);
     return new ServiceCheck(
-        service, true, "", getBuildDigest(origin), process.listPorts(), process.getUptime());
+        service,
+        true,
+        "",
+        getBuildDigest(origin),
+        process.listPorts(),
+        process.getUptime(),
+        process.listUnansweredCalls());
+  }
+
+  private void requireEntryPoint(ServiceProcess process) {
+    Integer port = process.getEntry().port();
+    String entry = "`services." + process.getService() + "`";
+    if (port != null && !process.listPorts().contains(port) && !process.listPorts().contains(0)) {
+      throw process.createFailure(
+          "listens on " + process.listPorts() + ", not on port " + port,
+          "correct the `port` of " + entry);
+    }
+    if (process.listPorts().isEmpty()
+        && waits.listWaits(wait -> wait.process().equals(process)).isEmpty()) {
+      throw process.createFailure(
+          "listens on no port, polls no queue and schedules no job",
+          "check the command and `env` of " + entry);
+    }
   }
 
   @Override
@@ -90,7 +128,23 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public Optional<String> findService(String target) {
-    return directory.findCertainService(target);
+    return directory
+        .findCertainService(target)
+        .or(
+            () ->
+                directory.findByDetectedPort(
+                    target, service -> detectedPorts.computeIfAbsent(service, this::detectPorts)));
+  }
+
+  private List<Integer> detectPorts(String service) {
+    try {
+      ServiceProcess process = pool.obtainProcess(service);
+      awaitStartingProcesses();
+      return process.listPorts();
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+      return List.of();
+    }
   }
 
   @Override
@@ -231,7 +285,10 @@ public final class LocalTestbed implements Testbed {
   @Override
   public void forwardCall(Gate.Call gate, Event recordedCalleeEntry) {
     ServiceProcess process = admitEntry(gate.event().getId(), recordedCalleeEntry);
-    stepper.runStep(() -> traffic.forwardCall(getCall(gate), process, recordedCalleeEntry));
+    stepper.runStep(
+        () ->
+            traffic.forwardCall(
+                getCall(gate), gate.event().position().traceId(), process, recordedCalleeEntry));
   }
 
   @Override

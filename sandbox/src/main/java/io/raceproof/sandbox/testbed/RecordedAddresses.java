@@ -6,12 +6,15 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.stores.api.StoreRelocation;
 import io.raceproof.stores.api.StoreSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
@@ -49,6 +52,40 @@ final class RecordedAddresses {
           live.target(), targets.contains(live.target()) ? live.target() : targets.get(0));
     }
     return live.withTarget(callTargets.getOrDefault(live.target(), live.target()));
+  }
+
+  /**
+   * Repeats on {@code live}, a call of the trace {@code traceId}, what a proxy did to the call that
+   * {@code calleeEntry} received.
+   */
+  RecordedRequest applyProxy(RecordedRequest live, long traceId, Event calleeEntry) {
+    // The entry may have been moved to another trace or step.
+    Optional<Event> call =
+        recordedEvents.stream()
+            .filter(
+                event ->
+                    event.kind() == EventKind.ENTRY
+                        && event.operation().equals(calleeEntry.operation()))
+            .sorted(Comparator.comparing(entry -> entry.position().traceId() != traceId))
+            .map(ValueSupplier::getTaskId)
+            .flatMap(
+                id ->
+                    recordedEvents.stream()
+                        .filter(
+                            event -> event.kind() == EventKind.CALL && event.getId().equals(id)))
+            .findFirst();
+    if (call.isEmpty()) {
+      return live;
+    }
+    ProxyRewrite proxy =
+        new ProxyRewrite(
+            RecordedRequest.decode(call.get().operation().request()),
+            RecordedRequest.decode(calleeEntry.operation().request()));
+    List<HttpHeader> headers = new ArrayList<>(live.headers());
+    if (call.get().position().traceId() == traceId) {
+      headers.addAll(proxy.listAddedHeaders(live));
+    }
+    return new RecordedRequest(live.method(), proxy.rewriteUri(live.uri()), headers, live.body());
   }
 
   /** Throws {@link StoreRelocation} if production sent {@code command} to another address. */

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param detail the cause and remedy of a failure; empty if {@code ready}
  * @param ports the ports on which the service listened
+ * @param unansweredCalls the start-up calls that neither a recording nor a catalog service answered
  */
 public record ServiceCheck(
     String service,
@@ -16,9 +17,13 @@ public record ServiceCheck(
     String detail,
     String buildDigest,
     List<Integer> ports,
-    Duration startupTime) {
+    Duration startupTime,
+    List<String> unansweredCalls) {
+  public static final String UNANSWERED_REMEDY =
+      "restart one instance under the agent, which records its HTTP start-up calls, or turn the dependency off in the entry's `env`";
+
   public static ServiceCheck ofFailure(String service, SandboxException failure) {
     String detail = failure.toVerdict().reason() + "; " + failure.toVerdict().remedy();
-    return new ServiceCheck(service, false, detail, "", List.of(), Duration.ZERO);
+    return new ServiceCheck(service, false, detail, "", List.of(), Duration.ZERO, List.of());
   }
 }

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ServiceProcess {
 
   private static final int SIGKILL_STATUS = 137;
+  private static final int MAX_UNANSWERED_COUNT = 3;
 
   private final String service;
   private final ServiceEntry entry;
@@ -29,6 +32,7 @@ final class ServiceProcess {
   private final SecretMask mask;
   private final OutputTail output;
   private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
+  private final Set<String> unansweredCalls = new CopyOnWriteArraySet<>();
   private final long startNanos = System.nanoTime();
   private volatile AgentMessage.@Nullable Hello hello;
   private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
@@ -142,8 +146,25 @@ final class ServiceProcess {
   SandboxException createFailure(String problem, String remedy) {
     String tail = output.getText();
     return new SandboxException(
-        "service " + service + " " + problem + (tail.isEmpty() ? "" : "; its last output: " + tail),
-        remedy);
+        "service "
+            + service
+            + " "
+            + problem
+            + (unansweredCalls.isEmpty()
+                ? ""
+                : " after getting no reply to " + String.join(", ", unansweredCalls))
+            + (tail.isEmpty() ? "" : "; its last output: " + tail),
+        unansweredCalls.isEmpty() ? remedy : ServiceCheck.UNANSWERED_REMEDY + "; or " + remedy);
+  }
+
+  void addUnansweredCall(String description) {
+    if (unansweredCalls.size() < MAX_UNANSWERED_COUNT) {
+      unansweredCalls.add(mask.maskLine(description));
+    }
+  }
+
+  List<String> listUnansweredCalls() {
+    return List.copyOf(unansweredCalls);
   }
 
   void addHookFailure(AgentMessage.HookFailed failure) {

@@ -1,6 +1,8 @@
 package io.raceproof.sandbox.testbed;
 
+import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.sandbox.quiescence.QuiescenceDetector;
@@ -33,8 +35,10 @@ final class Startup {
   private final ProcessPool pool;
   private final WaitTable waits;
   private final ServiceDirectory directory;
+  private final StartupReplies replies;
 
-  Startup(ProcessPool pool, WaitTable waits, ServiceDirectory directory) {
+  Startup(ProcessPool pool, WaitTable waits, ServiceDirectory directory, StartupReplies replies) {
+    this.replies = replies;
     this.pool = pool;
     this.waits = waits;
     this.directory = directory;
@@ -55,7 +59,7 @@ final class Startup {
             starting.stream().allMatch(Startup::isReachable)
                 && detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT);
         starting.forEach(ServiceProcess::requireAlive);
-        if (!idle) {
+        if (replies.serveRequests(starting) || !idle) {
           busyNanos = System.nanoTime();
         } else if (pollNanos - busyNanos > IDLE_PERIOD.toNanos()
             || listStartingProcesses().stream().allMatch(this::awaitsWork)) {
@@ -90,8 +94,35 @@ final class Startup {
     }
   }
 
+  /**
+   * Answers a call outside any run. A read prefers production's reply, because a registry that the
+   * sandbox starts would be empty. Anything else prefers the catalog's service.
+   */
+  Optional<RecordedResponse> answerCall(Destination destination, RecordedRequest request)
+      throws IOException {
+    if (!isInProgress()) {
+      return replies.findReply(request);
+    }
+    replies.awaitFetch();
+    Optional<RecordedResponse> recorded = replies.findReply(request);
+    Optional<RecordedResponse> response =
+        recorded.isPresent() && request.method().equals("GET")
+            ? recorded
+            : forwardCall(destination, request).or(() -> recorded);
+    if (response.isEmpty()
+        && HttpHeader.findValue(request.headers(), CausalContext.HEADER_NAME).isPresent()) {
+      reportUnanswered(request.method() + " " + destination.formatAuthority() + request.getPath());
+    }
+    return response;
+  }
+
+  /** The router does not know the caller, so each starting process is told. */
+  void reportUnanswered(String description) {
+    listStartingProcesses().forEach(process -> process.addUnansweredCall(description));
+  }
+
   /** Forwards a starting process's call to the catalog service at {@code destination}, if any. */
-  Optional<RecordedResponse> forwardCall(Destination destination, RecordedRequest request)
+  private Optional<RecordedResponse> forwardCall(Destination destination, RecordedRequest request)
       throws IOException {
     Optional<ServiceProcess> callee;
     try {

@@ -24,7 +24,11 @@ public interface Testbed {
   /** Whether the catalog has a command for {@code service}. */
   boolean canStartService(String service);
 
-  /** Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. */
+  /**
+   * Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. It
+   * may start the services whose entries have no port, which fails the calls that wait, so the run
+   * must not continue.
+   */
   Optional<String> findService(String target);
 
   /**

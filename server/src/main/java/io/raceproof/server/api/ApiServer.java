@@ -10,6 +10,7 @@ import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.rpc.ApiError;
@@ -54,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
       ControlClient control,
       @Nullable Controller controller,
       Supplier<Optional<Collector>> collector,
+      ReaderSource readers,
       ConfigurationSource configuration,
       BooleanSupplier readiness) {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(8);

@@ -6,6 +6,7 @@ import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.document.Resources;
@@ -56,6 +57,15 @@ final class NodeRoutes {
           backend.requireController().getRaftNode().overrideRecovery();
           context.status(204);
         },
+        Permission.ADMINISTER);
+    routes.get(
+        "/api/v1/services/{id}/startup-calls",
+        context ->
+            ApiServer.sendJson(
+                context,
+                backend
+                    .readers()
+                    .findReaders(List.of(StartupCalls.getResource(context.pathParam("id"))))),
         Permission.ADMINISTER);
     routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
     routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);

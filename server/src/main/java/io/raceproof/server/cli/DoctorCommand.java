@@ -3,6 +3,9 @@ package io.raceproof.server.cli;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Suppression;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -51,6 +55,8 @@ final class DoctorCommand implements Callable<Integer> {
 
   private final List<Check> checks = new ArrayList<>();
   private final Map<String, String> catalogDigests = new HashMap<>();
+
+  private boolean recordingsAvailable = true;
 
   private enum Level {
     OK,
@@ -116,7 +122,10 @@ final class DoctorCommand implements Callable<Integer> {
         selectedServices.isEmpty() ? configuration.services().keySet() : selectedServices) {
       Terminal.printProgress("starting " + service + " in a sandbox");
       try (TemporarySandbox sandbox = new TemporarySandbox(new TuningOptions())) {
-        ServiceCheck check = sandbox.getSandbox().checkService(service, configuration);
+        ServiceCheck check =
+            sandbox
+                .getSandbox()
+                .checkService(service, configuration, keys -> fetchStartupCalls(keys.get(0)));
         addCheck(
             check.ready() ? Level.OK : Level.ERROR,
             "service " + service,
@@ -126,8 +135,34 @@ final class DoctorCommand implements Callable<Integer> {
                 : check.detail());
         if (check.ready()) {
           catalogDigests.put(service, check.buildDigest());
+          if (!check.unansweredCalls().isEmpty()) {
+            addCheck(
+                recordingsAvailable ? Level.ERROR : Level.WARNING,
+                "service " + service,
+                "started without a reply to "
+                    + String.join(", ", check.unansweredCalls())
+                    + "; "
+                    + (recordingsAvailable
+                        ? ServiceCheck.UNANSWERED_REMEDY
+                        : "pass --api and admin credentials to use the recorded replies"));
+          }
         }
       }
+    }
+  }
+
+  private List<Trace> fetchStartupCalls(Resource resource) {
+    try {
+      return List.of(
+          Json.decodeValue(
+              api.fetchResource(
+                  "services/"
+                      + ApiOptions.encodeSegment(StartupCalls.getService(resource))
+                      + "/startup-calls"),
+              Trace[].class));
+    } catch (IOException | IllegalArgumentException | NoSuchElementException unavailable) {
+      recordingsAvailable = false;
+      return List.of();
     }
   }
 

@@ -15,8 +15,10 @@ import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.io.PrivateFiles;
+import io.raceproof.replay.worker.CollectorReaders;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
@@ -98,6 +100,11 @@ public final class Node implements AutoCloseable {
                 control,
                 controller,
                 () -> Optional.ofNullable(collector),
+                keys ->
+                    new CollectorReaders(
+                            createCollectorClient(client, control),
+                            task -> DaemonThreads.startThread("readers", task))
+                        .findReaders(keys),
                 configuration,
                 () -> reporter.isReady() && isCollectorReady())));
     if (member.roles().contains(Role.COLLECTOR)) {
@@ -206,13 +213,17 @@ public final class Node implements AutoCloseable {
         new SandboxWorker(
             options.member().id(),
             control.createProxy(ReplayQueue.class, Duration.ZERO),
-            new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO)),
+            createCollectorClient(client, control),
             configuration::getConfiguration,
             reporter::getSettingsFingerprint,
             sandbox,
             options.dataDirectory());
     components.push(worker);
     worker.start();
+  }
+
+  private static CollectorClient createCollectorClient(NodeClient client, ControlClient control) {
+    return new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO));
   }
 
   private void reloadConfiguration() {

@@ -9,6 +9,7 @@ import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpURI;
@@ -66,6 +67,13 @@ final class JettyAdvice {
       @State @Nullable Dispatch dispatch, @Thrown @Nullable Throwable failure) {
     if (dispatch != null) {
       dispatch.close();
+    }
+  }
+
+  @Before(type = "org.eclipse.jetty.server.HttpStream$Wrapper", method = "consumeAvailable")
+  static void captureUnreadBody(@This Object stream) {
+    if (stream instanceof CapturingStream capturing) {
+      capturing.captureUnreadBody();
     }
   }
 }

@@ -81,9 +81,11 @@ final class TomcatAdvice {
     AtomicBoolean suspended = new AtomicBoolean();
     request.action(ActionCode.ASYNC_IS_ASYNC, suspended);
     if (!suspended.get()) {
-      if (failure == null) {
-        captureUnreadBody(request);
-      }
+      captureUnreadBody(
+          request,
+          failure == null
+              && !CLOSING_STATUSES.contains(request.getResponse().getStatus())
+              && !request.hasExpectation());
       finishExchange(request);
     }
   }
@@ -134,21 +136,31 @@ final class TomcatAdvice {
     }
   }
 
-  /** Reads the part of a small body that the servlet ignored and Tomcat is about to discard. */
-  private static void captureUnreadBody(Request request) {
+  /**
+   * Reads the part of a small body that the servlet ignored and Tomcat is about to discard. Unless
+   * Tomcat itself would wait for the rest ({@code mayBlock}), it reads only what has arrived.
+   */
+  private static void captureUnreadBody(Request request, boolean mayBlock) {
     if (request.getNote(EXCHANGE_NOTE) instanceof ServerExchange exchange
-        && !exchange.getRequestBody().isComplete()
-        && !request.hasExpectation()
-        && !CLOSING_STATUSES.contains(request.getResponse().getStatus())) {
+        && !exchange.getRequestBody().isComplete()) {
       try {
         int count = 1;
-        while (count > 0 && request.getBytesRead() < BodyCapture.MAX_UNREAD_BYTES) {
+        while (count > 0
+            && request.getBytesRead() < BodyCapture.MAX_UNREAD_BYTES
+            && !exchange.getRequestBody().isComplete()
+            && (mayBlock || hasAvailableBytes(request))) {
           count = request.doRead(new BufferHolder());
         }
       } catch (IOException expected) {
         // The client has gone, so the body stays truncated.
       }
     }
+  }
+
+  /** A chunked body has none, because decoding a partial chunk header would block. */
+  private static boolean hasAvailableBytes(Request request) {
+    request.action(ActionCode.AVAILABLE, true);
+    return request.getAvailable() > 0 && request.getContentLengthLong() > 0;
   }
 
   private static HeaderCapture captureHeaders(MimeHeaders headers) {

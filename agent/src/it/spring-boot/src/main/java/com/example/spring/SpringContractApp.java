@@ -60,7 +60,12 @@ public class SpringContractApp {
     System.out.println("port " + context.getEnvironment().getProperty("local.server.port"));
   }
 
-  @PostMapping({"/mark", "/ignore-body"})
+  @PostMapping("/reject-unread")
+  public String rejectRequest() {
+    throw new IllegalStateException("rejected");
+  }
+
+  @PostMapping({"/mark", "/ignore-body", "/accept-unread"})
   public String ignoreBody() {
     return "ignored";
   }
