@@ -134,12 +134,7 @@ public final class LiveSet {
     if (unrecorded != null) {
       return Stream.of(unrecorded);
     }
-    return recording
-        .streamEvents()
-        .filter(
-            other ->
-                other.kind() == EventKind.CALL
-                    && other.operation().target().equals(call.operation().target()))
+    return CalleeRouting.listSimilarCalls(recording, call).stream()
         .sorted(
             Comparator.comparing(
                     (Event other) -> other.position().traceId() != call.position().traceId())
