@@ -42,4 +42,6 @@ Only the chosen options were built.
 
 Bodies without secrets got slower. The old shift-and prefilter only looked for twelve name endings and long numbers, which cannot find shapes or nested encodings.
 An earlier program with the second body took 223 µs before `InertValues` let UUIDs, times and prose skip the text rules. The remaining profile is flat:
-name lookup, the inert test and string scanning lead it. Not tried: a vectorized prefilter, and a fast path for URLs.
+name lookup, the inert test and string scanning lead it. Two later changes, one run each: counting a value as inert up to eight digits instead of five
+took a body with seven-digit SKUs from 84 to 48 µs, and trying only the address rule at non-ASCII bytes took random bytes from 59 to 25 ns each.
+Not tried: a vectorized prefilter, and a fast path for URLs.

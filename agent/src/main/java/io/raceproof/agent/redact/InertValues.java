@@ -5,7 +5,8 @@ import io.raceproof.payload.token.Shapes;
 
 /** Recognizes the values that are no document and hold no shape, as most values are. */
 final class InertValues {
-  private static final int SCORE_LIMIT = TextRedaction.MIN_SHAPE_DIGIT_COUNT;
+  /** Every numeric shape but a British insurance number has this many digits. */
+  private static final int SCORE_LIMIT = 9;
 
   /** A provider's key in lower case has at least this length. */
   private static final int MIN_KEY_LENGTH = 20;
@@ -32,8 +33,22 @@ final class InertValues {
     }
     if (score >= SCORE_LIMIT) {
       return Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end);
+    } else if (score >= TextRedaction.MIN_SHAPE_DIGIT_COUNT
+        && hasCapitalAfterDigit(text, start, end)) {
+      return false;
     }
     return end - start < TextRedaction.MIN_BASE64_LENGTH || !hasLongWord(text, start, end);
+  }
+
+  private static boolean hasCapitalAfterDigit(byte[] text, int start, int end) {
+    boolean afterDigit = false;
+    for (int index = start; index < end; index++) {
+      afterDigit |= Ascii.isDigit(text[index]);
+      if (afterDigit && Ascii.isUpperCase(text[index])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a word may be a key, or Base64, which has capital letters. */

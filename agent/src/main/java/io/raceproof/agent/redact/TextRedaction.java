@@ -99,18 +99,10 @@ final class TextRedaction {
     boolean numeric = Shapes.countDigits(text, start, end) >= MIN_SHAPE_DIGIT_COUNT;
     componentEnd = Ascii.findText(text, start, end, "%") == end ? end : start;
     for (int index = start; index < end; ) {
-      byte character = text[index];
-      boolean wordStart = index == start || !Ascii.isAlphanumeric(text[index - 1]);
-      boolean matched =
-          (Shapes.isWordPart(character) || character == '+' || character == '(' || character == '%')
-              && (wordStart
-                  ? replaceWord(index, numeric)
-                  : replaceShape(index, CardNumbers.matchCard(text, start, index, end)));
-      if (matched || (!replacingAll && (replaceKnownSecret(index) || replaceNamedValue(index)))) {
-        index = replacedEnd;
-      } else {
-        index = skipRun(index);
-      }
+      index =
+          (replaceByShape(index, numeric) || replaceByContext(index))
+              ? replacedEnd
+              : skipRun(index);
     }
     replaceRange(end, end, null);
     return edits.buildResult();
@@ -130,6 +122,26 @@ final class TextRedaction {
     return next;
   }
 
+  private boolean replaceByShape(int index, boolean numeric) {
+    byte character = text[index];
+    boolean wordStart = index == start || !Ascii.isAlphanumeric(text[index - 1]);
+    if (index + 2 >= end
+        || ((character - ' ') | (text[index + 1] - ' ') | (text[index + 2] - ' ')) < 0) {
+      // Binary content is mostly such bytes, with which only an address can start.
+      return atIndex - index <= MAX_LOCAL_PART_LENGTH
+          && wordStart
+          && Shapes.isWordPart(character)
+          && replaceEmailAddress(index);
+    } else if (!wordStart) {
+      return replaceShape(index, CardNumbers.matchCard(text, start, index, end));
+    }
+    return (Ascii.isAlphanumeric(character)
+            || character == '+'
+            || character == '('
+            || character == '%')
+        && replaceWord(index, numeric);
+  }
+
   private boolean replaceWord(int index, boolean numeric) {
     return replaceJwt(index)
         || replaceEscapedComponent(index)
@@ -139,6 +151,10 @@ final class TextRedaction {
         || replaceProviderKey(index)
         || (!replacingAll
             && (replaceKnownSecret(index) || skipUuid(index) || replaceBase64(index)));
+  }
+
+  private boolean replaceByContext(int index) {
+    return !replacingAll && (replaceKnownSecret(index) || replaceNamedValue(index));
   }
 
   private boolean replaceRange(int from, int to, byte @Nullable [] replacement) {

@@ -60,6 +60,7 @@ class PersonalDataTest {
           /otp/%2B$                                  | 14155550123
           to $ now                                   | DE89 3704 0044 0532 0130 00
           account:$                                  | GB29NWBK60161331926819
+          insured as $                               | JG103759A
           id $                                       | 078-05-1120
           /invites/$/accept                          | q7XbT2mK9wLp4RzA8vNc3Y
           /pay?a=1&apiKey=$&b=2                      | hunter

@@ -37,7 +37,7 @@ public final class RedactionBenchmark {
     StringBuilder json = new StringBuilder("{" + secrets + "\"items\":[{}");
     while (json.length() < 20_000) {
       UUID id = new UUID(random.nextLong(), random.nextLong());
-      json.append(",{").append(item.formatted(random.nextInt(99_999), id)).append('}');
+      json.append(",{").append(item.formatted(random.nextInt(9_999_999), id)).append('}');
     }
     byte[] body = json.append("]}").toString().getBytes(UTF_8);
     Redactor redactor = Redactor.create(null, List.of());

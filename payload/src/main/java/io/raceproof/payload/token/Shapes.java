@@ -155,6 +155,9 @@ public final class Shapes {
 
   /** Matches a national phone or identity number that its grouping identifies. */
   public static int matchFormattedNumber(byte[] text, int start, int end) {
+    if (end - start < 4 || text[start] >= 'a' || Ascii.isLetter(text[start + 2])) {
+      return -1;
+    }
     for (String template : NUMBER_TEMPLATES) {
       int matchEnd = matchTemplate(text, start, end, template);
       if (matchEnd > 0
