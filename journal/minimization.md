@@ -26,3 +26,6 @@ Numbers of five digits in forms were replaced, because a form does not tell amou
 `bin/fleet verify --services 12 --seconds 20 --seed 3 --twin-copies 0` with rows 1 to 18, on a 32-core machine with a load average above 50. Lower-case words then had a trial of their own.
 All 38 proofs survived the replacement of their free text and ids at the first trial. Minimization took 1.2 s at least and 1.6 s in the median.
 Three proofs that need fresh processes for each run took 12, 16 and 22 s longer. A trial that ran only the suspect schedule and its references would shorten those.
+
+Those 38 proofs made 20 reports. A job now lists the proofs that the controller already has, and an equal one is not minimized, since it is not stored.
+A worker's own list would be stale after a deletion. Reporting first and minimizing later was rejected: an export or webhook in between would carry the originals.

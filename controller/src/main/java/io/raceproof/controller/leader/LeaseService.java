@@ -16,6 +16,7 @@ import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,10 @@ final class LeaseService implements ReplayQueue {
 
   /** {@code report} is null unless {@code job} is a rerun. */
   private record LeasedJob(
-      Job job, @Nullable StoredBundle report, Map<String, String> deployedDigests) {
+      Job job,
+      @Nullable StoredBundle report,
+      Map<String, String> deployedDigests,
+      List<Long> reportedProofs) {
     static LeasedJob of(ControllerState state, Job job) {
       return new LeasedJob(
           job,
@@ -49,7 +53,11 @@ final class LeaseService implements ReplayQueue {
               .findReport(job.groupId())
               .map(report -> new StoredBundle(report.toFinding(), report.getProof()))
               .orElse(null),
-          state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of());
+          state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
+          state.getReports().listReports().stream()
+              .filter(report -> !Collections.disjoint(report.getProof().services(), job.services()))
+              .flatMap(report -> report.listRedundantProofs().stream())
+              .toList());
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
@@ -57,7 +65,8 @@ final class LeaseService implements ReplayQueue {
           job.id(),
           Bytes.wrap(access.readBlob(job.candidate())),
           report == null ? null : report.readBundle(access),
-          deployedDigests);
+          deployedDigests,
+          reportedProofs);
     }
   }
 

@@ -124,6 +124,16 @@ public final class Report {
     return proof;
   }
 
+  /** Returns the hashes of proofs that {@link #addProof} would not store. */
+  public List<Long> listRedundantProofs() {
+    return (fixed || benign)
+        ? List.of()
+        : Stream.of(Evidence.PREDICTED, proof.evidence())
+            .distinct()
+            .map(evidence -> proof.diagnosis().hashProof(proof.endpoints(), evidence))
+            .toList();
+  }
+
   public Collection<String> listContestedKeys() {
     return Collections.unmodifiableCollection(contestedKeys.values());
   }

@@ -14,6 +14,7 @@ import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -100,6 +101,22 @@ class FindingLifecycleTest {
     assertThat(leader.state.listBlobIds()).isEmpty();
     leader.replayWitness(createAnomaly(1), createConfirmed("a"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void aJobListsAReportedProofOnlyWhileItsReportExists() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    String id = leader.getOnlyFinding().id();
+    Proof proof = leader.getService(FindingStore.class).getBundle(id).proof();
+    leader.submitWitness(createAnomaly(2));
+    ReplayJob job = leader.leaseJob();
+    assertThat(job.reportedProofs())
+        .contains(proof.diagnosis().hashProof(proof.listEndpoints(), proof.evidence()));
+
+    leader.getService(FindingStore.class).deleteFinding(id);
+    leader.submitWitness(createAnomaly(3));
+
+    assertThat(leader.leaseJob().reportedProofs()).isEmpty();
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.raceproof.protocol.finding;
 
+import io.raceproof.protocol.codec.Hashing;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * A harm and its cause.
@@ -16,5 +18,13 @@ public record Diagnosis(
   /** Release 0.1.0 stored no {@code severity}. */
   public Diagnosis {
     severity = Objects.requireNonNullElse(severity, Severity.HIGH);
+  }
+
+  /**
+   * Returns a hash that is equal for two proofs if the second adds nothing to the first's report.
+   */
+  public long hashProof(List<String> endpoints, Evidence evidence) {
+    return Hashing.hashText(
+        List.of(harm, severity, new TreeSet<>(rootCauses), endpoints, evidence).toString());
   }
 }

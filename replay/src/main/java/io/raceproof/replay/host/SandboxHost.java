@@ -93,6 +93,7 @@ public final class SandboxHost {
                   MinimizingProver.proveCandidate(
                       candidate,
                       readers,
+                      prove.provenCauses(),
                       source ->
                           new Prover(
                               testbed,

@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
@@ -13,12 +14,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Decides a candidate on its recorded data, and then minimizes the proof if there is one. */
+/** Decides a candidate on its recorded data, and then minimizes a proof that will be stored. */
 public final class MinimizingProver {
   private MinimizingProver() {}
 
   public static Verdict proveCandidate(
-      Candidate candidate, ReaderSource readers, Function<ReaderSource, Prover> proverFactory) {
+      Candidate candidate,
+      ReaderSource readers,
+      ProvenCauses provenCauses,
+      Function<ReaderSource, Prover> proverFactory) {
     Set<ReaderExamples> answers = new LinkedHashSet<>();
     Prover prover =
         proverFactory.apply(
@@ -28,7 +32,8 @@ public final class MinimizingProver {
               return traces;
             });
     Verdict verdict = prover.proveCandidate(candidate);
-    return verdict instanceof Verdict.Confirmed confirmed
+    return (verdict instanceof Verdict.Confirmed confirmed
+            && !provenCauses.isReported(confirmed.proof()))
         ? new Minimizer(
                 new ProofInput(candidate, List.copyOf(answers)),
                 confirmed.proof(),

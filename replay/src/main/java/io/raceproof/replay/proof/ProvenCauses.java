@@ -27,6 +27,16 @@ public record ProvenCauses(List<Long> hashes) {
             .toList());
   }
 
+  /** Adds the hashes of one job's reported proofs. */
+  public ProvenCauses withReportedProofs(List<Long> reportedProofs) {
+    return new ProvenCauses(Stream.concat(hashes.stream(), reportedProofs.stream()).toList());
+  }
+
+  /** Whether the controller has an equivalent proof, and so will not store this one. */
+  public boolean isReported(Proof proof) {
+    return hashes.contains(proof.diagnosis().hashProof(proof.listEndpoints(), proof.evidence()));
+  }
+
   boolean containsAll(Diagnosis diagnosis, Collection<Origin> origins) {
     return !diagnosis.rootCauses().isEmpty()
         && hashCauses(diagnosis, origins).allMatch(hashes::contains);

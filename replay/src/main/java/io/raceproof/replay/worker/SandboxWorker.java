@@ -182,7 +182,8 @@ public final class SandboxWorker implements AutoCloseable {
                           slot.proveCandidate(
                               extended,
                               configuration.get(),
-                              Objects.requireNonNull(provenCauses.get()),
+                              Objects.requireNonNull(provenCauses.get())
+                                  .withReportedProofs(job.reportedProofs()),
                               readers))
                   .proveCandidate(candidate)
               : slot.rerunBundle(job.bundle(), configuration.get());
