@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the shards of this collector's partitions. The partitions acquired in one epoch share a
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the collector's thread.
  */
 public final class ShardHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
+  private static final long MIN_LOGGED_PAUSE_MILLIS = 1000;
   private static final int HOT_KEY_COUNT = 10;
 
   /**
@@ -44,6 +48,7 @@ public final class ShardHost {
   private final class Shard implements WitnessListener {
     final long epoch;
     final ResourceShard resources;
+    final long createdMicros = peers.getClock().getMonotonicMicros();
     final BatchIdSet batchIds = new BatchIdSet();
 
     /** Former owners may have counted the conflicts through this time. Unknown at first. */
@@ -85,6 +90,8 @@ public final class ShardHost {
   private final WitnessListener listener;
   private final Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
   private List<Shard> shards = List.of();
+  private long watermarkMicros;
+  private long advancedMicros;
 
   public ShardHost(
       Peers peers,
@@ -150,6 +157,13 @@ public final class ShardHost {
 
   /** Analyzes the accesses before {@code sealedMicros}. */
   public void advanceWatermark(long sealedMicros) {
+    if (sealedMicros > watermarkMicros) {
+      if (watermarkMicros > 0 && measureMillisSince(advancedMicros) >= MIN_LOGGED_PAUSE_MILLIS) {
+        LOGGER.info("Analysis resumed after {} ms", measureMillisSince(advancedMicros));
+      }
+      watermarkMicros = sealedMicros;
+      advancedMicros = peers.getClock().getMonotonicMicros();
+    }
     lateAccesses.advanceTo(sealedMicros);
     unpairedAccesses
         .takeWitnesses(sealedMicros, this::listPatternUsages)
@@ -160,7 +174,13 @@ public final class ShardHost {
             peers.getMinimum(PeerMessage.Progress::formerWatermarkMicros)
                 - ResourceShard.LOOKAHEAD_MICROS;
       }
-      shard.rebuilt |= !peers.isReplaying();
+      if (!shard.rebuilt && !peers.isReplaying()) {
+        shard.rebuilt = true;
+        LOGGER.info(
+            "Rebuilt the partitions of epoch {} in {} ms",
+            shard.epoch,
+            measureMillisSince(shard.createdMicros));
+      }
       shard.resources.advanceTo(
           shard.rebuilt
               ? sealedMicros
@@ -216,5 +236,9 @@ public final class ShardHost {
         .sorted(Comparator.comparingLong(CollectorStatus.HotKey::accessesPerSecond).reversed())
         .limit(HOT_KEY_COUNT)
         .toList();
+  }
+
+  private long measureMillisSince(long monotonicMicros) {
+    return TimeUnit.MICROSECONDS.toMillis(peers.getClock().getMonotonicMicros() - monotonicMicros);
   }
 }
