@@ -65,6 +65,14 @@ public final class SocketPeerNetwork implements PeerNetwork {
     links.computeIfAbsent(receiver, this::openLink).sendMessage(message);
   }
 
+  @Override
+  public void discardMessages(Member receiver) {
+    Link link = links.get(receiver);
+    if (link != null) {
+      link.closeLink(null);
+    }
+  }
+
   void recordContact(Member sender) {
     Link link = links.get(sender);
     if (link != null) {
@@ -118,6 +126,7 @@ public final class SocketPeerNetwork implements PeerNetwork {
           .option(
               ChannelOption.WRITE_BUFFER_WATER_MARK,
               new WriteBufferWaterMark(maxPendingBytes, maxPendingBytes))
+          .option(ChannelOption.SO_LINGER, 0)
           .handler(this)
           .connect(address)
           .addListener(

@@ -6,4 +6,7 @@ import io.raceproof.protocol.cluster.Member;
 public interface PeerNetwork {
   /** Sends {@code message} to the incarnation that {@code receiver} names, without blocking. */
   void sendMessage(Member receiver, PeerMessage message);
+
+  /** Discards what is still queued for {@code receiver}. */
+  default void discardMessages(Member receiver) {}
 }

@@ -50,6 +50,13 @@ public final class RelayRouter implements PeerNetwork {
   }
 
   public void setMap(ClusterMap newMap) {
+    // A backlog would congest an ejected collector's link for long after its ejection.
+    for (Member member : map.collectors()) {
+      if (newMap.findCollector(member.incarnation()).isEmpty()
+          || newMap.findCollector(self.incarnation()).isEmpty()) {
+        network.discardMessages(member);
+      }
+    }
     map = newMap;
     links.keySet().removeIf(incarnation -> map.findCollector(incarnation).isEmpty());
     for (Member member : map.collectors()) {

@@ -33,9 +33,9 @@ public final class Replicator {
   private static final int REPAIR_BYTES = 4 << 20;
 
   /** One tick's copies go to one peer, and new batches wait behind them. */
-  private static final int REPAIR_BYTES_PER_TICK = 2 << 20;
+  private static final int REPAIR_BYTES_PER_TICK = 1 << 20;
 
-  private static final int OVERLOADED_REPAIR_BYTES_PER_TICK = 512 << 10;
+  private static final int BUSY_REPAIR_BYTES_PER_TICK = 256 << 10;
 
   /** Small batches cost CPU rather than bandwidth. */
   private static final int REPAIR_COUNT_PER_TICK = 512;
@@ -186,15 +186,17 @@ public final class Replicator {
     }
     sender.rotateTarget(log.estimateDelayMicros());
     List<LogEntry> entries = new ArrayList<>();
+    // Reports wait for the replay, but not for the repair.
+    boolean busy =
+        peers.isAnyCollectorBusy()
+            || peers
+                .streamProgress()
+                .anyMatch(progress -> progress.replayedMicros() != Long.MAX_VALUE);
     long limitBytes =
         Math.min(
             REPAIR_BYTES,
-            repairBytesInFlight
-                + (peers.isClusterOverloaded()
-                    ? OVERLOADED_REPAIR_BYTES_PER_TICK
-                    : REPAIR_BYTES_PER_TICK));
-    int limitCount =
-        peers.isAnyCollectorBusy() ? BUSY_REPAIR_COUNT_PER_TICK : REPAIR_COUNT_PER_TICK;
+            repairBytesInFlight + (busy ? BUSY_REPAIR_BYTES_PER_TICK : REPAIR_BYTES_PER_TICK));
+    int limitCount = busy ? BUSY_REPAIR_COUNT_PER_TICK : REPAIR_COUNT_PER_TICK;
     while (entries.size() < limitCount
         && !repairQueue.isEmpty()
         && (repairQueue.getFirst().isDeleted()

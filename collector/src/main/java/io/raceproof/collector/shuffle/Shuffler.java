@@ -111,7 +111,7 @@ public final class Shuffler {
     return live.getPendingEventCount();
   }
 
-  /** On a busy cluster the replay advances by one round per tick, until it is overdue. */
+  /** On a busy cluster the replay has half as many rounds in flight. */
   private void sendReplayRounds() {
     long now = scheduler.getMonotonicMicros();
     if (getReplayedMicros() == Long.MAX_VALUE) {
@@ -120,11 +120,9 @@ public final class Shuffler {
     boolean overdue = now - replayIdleMicros > MAX_YIELD_MICROS;
     boolean busy = peers.isAnyCollectorBusy();
 
-    replay.setMaxRoundCount((busy ? 1 : REPLAY_ROUND_COUNT) * (overdue ? OVERDUE_ROUND_FACTOR : 1));
+    replay.setMaxRoundCount(
+        REPLAY_ROUND_COUNT / (busy ? 2 : 1) * (overdue ? OVERDUE_ROUND_FACTOR : 1));
     replay.sendRounds();
-    if (busy && !overdue) {
-      replay.setMaxRoundCount(0);
-    }
   }
 
   private ShufflePipeline createPipeline(Worker reader, CollectorSettings settings) {

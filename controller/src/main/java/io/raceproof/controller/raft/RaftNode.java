@@ -39,7 +39,7 @@ public final class RaftNode implements Consensus, Closeable {
   private final PeriodicTask prober;
   private final ExecutorService probeThreads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
-  private long nextTransferNanos = System.nanoTime();
+  private long nextTransferNanos = System.nanoTime() + TRANSFER_INTERVAL_NANOS;
   private volatile Replica replica;
   private long openedAtNanos = System.nanoTime();
 
