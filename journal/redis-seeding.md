@@ -78,3 +78,29 @@ Two known bugs were missed: a device limit checked with `KEYS`, and parking time
 accesses, because each request writes its own key. Telling every writer about every pattern needs fleet-wide state, so only a
 task that has itself listed a pattern writes it. The second ended in an equal state, because outcomes had no times to live.
 Comparing all of them would report jittered cache lifetimes, so one counts only if the serial runs show it accumulating.
+
+## One token for a mutex
+
+A one-element list used as a mutex was seeded with one element per recorded pop, so both requests entered and a lost update was reported.
+There were two causes. Commands were ordered by the middle of their interval, which puts a waiting `BLPOP` before the push that served it.
+And when an unrecorded request passes on a new token, two pops look exactly like a list of two.
+
+Ordering blocking pops by their end fixes only the first. Matching pops to equal pushes fails for tokens that change. Pops now get
+a pre-image. Without one, `CollectionCut` learns from other requests only while the first still holds its element, and a run that pops further is
+`inconclusive`. The cost falls on sites with over 50 pops a second in one process, whose witnesses may lack a pre-image.
+
+The cut across different keys is still unproven. That needs the collectors to list unrecorded writers for every key of a witness.
+
+## A time to live that nobody in the witness set
+
+A limiter calls `EXPIRE` only at the first increment, so its counter was seeded as permanent. Remembering that a key pattern gets `EXPIRE` was
+rejected: a cart that gets a short expiry at checkout would make every lost cart update look temporary. The agent probes `PTTL` instead.
+
+## Unknown values that decide nothing
+
+Any read of a placeholder was `inconclusive`, also when the service only copied it. Equal steps under another placeholder are not enough: an unknown
+amount of 0 takes the same steps and hides or invents a harm. So the words and numbers that the run sends and stores must be equal too, apart from the
+placeholders themselves and what differs in an unchanged repetition. This costs four more runs for each distinct path that reads one.
+
+Two samples cannot find `status == "pending"`. The worst case of that, a cell that one request overwrote before the other read it, is never
+tested, nor is a placeholder in a SQL filter.

@@ -23,5 +23,20 @@ let one unrelated table make every finding inconclusive.
 Definitions are compared without names, casts, quotes and parentheses, because PostgreSQL prints a restored
 `IN` check differently from the original, and MySQL differently from MariaDB.
 
-A constraint that another process adds is unknown for up to a minute. For that interval, and for triggers that MySQL
-hides, a recorded refusal must recur when a run repeats the writes that preceded it.
+Whatever the catalog shows, a recorded refusal must recur when a run repeats the writes that preceded it.
+
+## Constraints that were missed
+
+| Case | Cause | Change |
+|---|---|---|
+| A unique index on a partition | Partitions were skipped, because their names change with time | They count for their root table, as "on every partition" where that holds |
+| A write through a view, a routine or a partition's own name | Only modelled writes were checked | The whole schema's digest must match |
+| A trigger that MySQL hides | A refusal had to be recorded, and a trigger may repair silently | `SHOW GRANTS` tells whether the list is complete; if not, `inconclusive` |
+| An index that another process added in the last minute | One read a minute | A write starts a read |
+
+The trigger rule costs every finding on a MySQL table whose user lacks `TRIGGER`. Trusting the operator's dump was rejected, since a stale dump is the
+very problem.
+
+For the young index, an exact answer needs a read after every write. Holding events until the next read would add seconds to each report and
+fill the agent's budget, and a connection kept open by 2,500 processes is not acceptable. A token bucket gives rare writers an exact answer: the emitter
+waits up to 1 s for the read. Busy writers keep a window of 5 s or more, and their events never wait.

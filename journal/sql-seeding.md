@@ -42,3 +42,14 @@ rows for the count hid that race. A row that the requests change now becomes a m
   notice, so all but a list of harmless errors now stop the replay.
 - Creating the data directory took 0.8 s for PostgreSQL 15, 0.9 s for MariaDB 10.11 and 2.6 s for MySQL 9.6 (one run
   each), once per sandbox and server.
+
+## Collations, averages and the clock
+
+`name = 'Bob'` returned the row `bob`, which the model took for a contradiction. Folding every key to lower case would have changed the keys in users'
+declarations and reports. Comparisons now follow the column's collation, and keys keep the first spelling seen. On MySQL the agent adds a folded copy
+of a key so that the two spellings meet in one shard. That copy would have escaped the scrubbing of credentials that are recognized late, so the scrubber drops it.
+
+An average was seeded as one row with that value, which a `bigint` refuses. It is now the fewest integers whose average rounds to it: 4, 4 and 5 for 4.3333.
+
+Noise is found by repeating a run, so `NOW()` in whole seconds differed at random. A frozen clock would make `updated_at` a broken version token and
+invent a lost update. MySQL's clock therefore advances 1 ms per statement from a fixed start. PostgreSQL's cannot be set; with a `timestamp(0)` column, a perturbed run waits a second.

@@ -46,8 +46,7 @@ public final class Router {
   public synchronized void addRoute(StoreRoute route) {
     StoreAddress address = route.address();
     address.hostNames().forEach(name -> names.addName(name, address.host()));
-    // A SQL server speaks first or negotiates TLS itself. Other clients may need TLS terminated.
-    if (address.protocol() == Protocol.SQL) {
+    if (!StoreDrivers.findDriver(address.protocol()).orElseThrow().allowsImplicitTls()) {
       addPlaintextStore(address);
     }
   }

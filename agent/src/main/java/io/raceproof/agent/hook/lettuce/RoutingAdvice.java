@@ -80,6 +80,9 @@ final class RoutingAdvice {
       return;
     }
     var converted = LettuceCommands.convertCommand(command);
+    if (converted == null) {
+      return;
+    }
     boolean startsJob =
         CommandTable.isInterpreted(converted.name()) && RedisPoll.parseCommand(converted) == null;
     Task task = startsJob || Tracer.isInsideEntry() ? Tracer.getOrStartTask() : null;

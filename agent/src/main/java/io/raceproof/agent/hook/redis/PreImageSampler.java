@@ -57,7 +57,7 @@ final class PreImageSampler {
       EXHAUSTED_BUDGETS.set(cacheIndex, siteHash + second);
       return null;
     }
-    return opaque || PreImageProbe.isBlindWrite(command)
+    return opaque || PreImageProbe.isBlindWrite(command) || PreImageProbe.isMemberCount(command)
         ? PreImageProbe.createProbe(command)
         : PreImageProbe.createTtlProbe(command);
   }

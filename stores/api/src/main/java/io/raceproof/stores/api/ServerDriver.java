@@ -16,6 +16,14 @@ public interface ServerDriver {
   /** Returns the server that a command or delivery addressed. */
   StoreAddress getAddress(Operation operation);
 
+  /**
+   * Whether a client may open its connection with a TLS handshake, which the sandbox then
+   * terminates.
+   */
+  default boolean allowsImplicitTls() {
+    return false;
+  }
+
   /** Starts an empty private server that stands in for {@code address}. */
   PrivateServer startServer(StoreAddress address, StoreEnvironment environment) throws IOException;
 

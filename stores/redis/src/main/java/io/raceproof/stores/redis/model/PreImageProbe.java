@@ -41,6 +41,7 @@ public final class PreImageProbe {
           ("LPOP RPOP BLPOP BRPOP LMPOP BLMPOP LMOVE BLMOVE RPOPLPUSH BRPOPLPUSH SPOP "
                   + "ZPOPMIN ZPOPMAX BZPOPMIN BZPOPMAX ZMPOP BZMPOP")
               .split(" ", -1));
+  private static final Set<String> MEMBER_COUNTS = Set.of("SCARD", "ZCARD", "HLEN");
   private static final Bytes SCRIPT =
       Bytes.ofUtf8(
           """
@@ -87,6 +88,11 @@ public final class PreImageProbe {
         || (INDEX_RANGES.contains(command.name())
             && command.arguments().size() >= 3
             && command.getArgument(1).equals(command.getArgument(2)));
+  }
+
+  /** In another order, a request may add a member that a recorded size does or does not include. */
+  public static boolean isMemberCount(RedisCommand command) {
+    return MEMBER_COUNTS.contains(command.name());
   }
 
   /** Whether {@code command} destroys a value without revealing it. */

@@ -53,6 +53,11 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
   }
 
   @Override
+  public boolean allowsImplicitTls() {
+    return true;
+  }
+
+  @Override
   public PrivateServer startServer(StoreAddress address, StoreEnvironment environment)
       throws IOException {
     RedisServer server = RedisServer.start(environment.dataDirectory());
