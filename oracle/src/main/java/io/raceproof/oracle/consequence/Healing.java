@@ -81,7 +81,8 @@ public record Healing(Comparison comparison) {
       if (!comparison.listDifferences(reference).contains(cell)) {
         continue;
       }
-      Optional<String> repair =
+      if (!bound.isEmpty() && bound.stream().allMatch(probe -> probe.own() && forgetsInTime(probe, cell, reference)) && !probes.hasUnboundReader(cell)) { return Optional.of(key + " has no effect after max_staleness"); }
+Optional<String> repair =
           bound.stream()
               .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
               .map(
@@ -231,7 +232,18 @@ public record Healing(Comparison comparison) {
     return Probes.haveOtherAnswers(actual, expected);
   }
 
-  private boolean isDue(@Nullable Duration period) {
+  /** Whether the request builds on the difference now but not later, as with a token bucket or a window in the key. */
+private boolean forgetsInTime(Probes.BoundProbe probe, Cell cell, Observation reference) {
+ Observer observer = comparison.getContext().observer();
+ Predicate<Duration> forgets = delay -> observer.observeRaw(getSuspectExperiment().withProbe(probe.probe().withDelay(delay)))
+   .filter(actual -> !actual.getBehavior(0).actions().isEmpty())
+   .filter(actual -> actual.streamAccesses(cell).findAny().isEmpty()
+      ? actual.streamAccesses().anyMatch(access -> comparison.getContext().haveSamePattern(access.getKey(), comparison.findConcreteKey(cell)))
+      : observer.observeRaw(Experiment.of(reference.getSubject()).withProbe(probe.probe().withDelay(delay))).filter(expected -> expected.agreesOn(cell, actual)).isPresent()).isPresent();
+ return forgets.test(getMaxStaleness()) && !forgets.test(Duration.ZERO);
+}
+
+private boolean isDue(@Nullable Duration period) {
     return period != null && period.compareTo(getMaxStaleness()) <= 0;
   }
 

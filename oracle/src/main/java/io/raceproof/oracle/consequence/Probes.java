@@ -192,7 +192,7 @@ public record Probes(Comparison comparison) {
         .map(
             substitutions ->
                 new BoundProbe(
-                    new Probe(reader.trace().traceId(), substitutions),
+                    new Probe(reader.trace().traceId(), substitutions, reader.period() == null ? Duration.ZERO : comparison.getContext().declarations().maxStaleness()),
                     root,
                     false,
                     reader.period()))

@@ -44,21 +44,14 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   }
 
   /**
-   * Whether the check counts its requests in a cell that expires in time, as a rate limiter does.
+   * Whether the check counts its requests in a window that ends in time, as a rate limiter does.
    */
   public boolean isLimitedInTime() {
     List<Cell> checked = listCheckedCells();
-    return !checked.isEmpty()
-        && checked.stream().allMatch(new Healing(comparison)::expiresInTime)
-        && checked.stream()
-            .anyMatch(
-                cell ->
-                    comparison.getSeed().streamEntries(cell).findAny().isPresent()
-                        ? comparison.getSuspect().streamEntries(cell).findAny().isPresent()
-                        : comparison
-                            .getSuspect()
-                            .streamWrites(cell)
-                            .allMatch(StepAccess::isAddition));
+    Predicate<Cell> counts = cell -> comparison.getSuspect().streamEntries(cell).findAny().isPresent()
+        && (comparison.getSeed().streamCells().anyMatch(seeded -> comparison.getContext().haveSamePattern(seeded.getKey(), comparison.findConcreteKey(cell)))
+            || comparison.getSuspect().streamWrites(cell).allMatch(write -> write.getType() == AccessType.INCREMENT));
+    return checked.stream().anyMatch(counts) && (checked.stream().allMatch(new Healing(comparison)::expiresInTime) || refusals.get(0).lapsesInTime());
   }
 
   public boolean isAnswered() {
@@ -81,7 +74,9 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
 
   /** The cell that decides the refusal ends as after no serial order. */
   private Optional<Violation> findChangedCheck() {
-    Set<Cell> deciding = new HashSet<>();
+    // A check that only skips needless work in one order, as for a maximum, refuses nobody.
+ if (!isAnswered() && refusals.size() < comparison.listFullRuns().size()) { return Optional.empty(); }
+ Set<Cell> deciding = new HashSet<>();
     for (Refusal refusal : refusals) {
       List<Cell> differences = comparison.listDifferences();
       List<Cell> checked =

@@ -156,7 +156,13 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                             .anyMatch(this::isOmitted)));
   }
 
-  private boolean isOmitted(StepAccess write) {
+  /** Whether the same request is accepted once the maximum staleness has passed. */
+boolean lapsesInTime() {
+ return getBehavior().findRoot().flatMap(root -> comparison.getContext().observer().observeRaw(Experiment.of(before.getSubject()).withProbe(new Probe(root.position().traceId(), Map.of(), comparison.getContext().declarations().maxStaleness()))))
+   .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions())).isPresent();
+}
+
+private boolean isOmitted(StepAccess write) {
     return write.getActor() == actor
         && listOmittedActions().stream()
             .anyMatch(action -> action.frames().equals(write.step().event().site().frames()));

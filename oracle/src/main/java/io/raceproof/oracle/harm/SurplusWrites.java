@@ -111,7 +111,7 @@ record SurplusWrites(DoubleWins win) {
     }
     boolean ownRecord = cell.element() != null || agreeingSoloCount == 1;
     boolean exclusive =
-        win.areCompeting() || win.refusals().size() < comparison.listFullRuns().size();
+        win.areCompeting() || (told && win.refusals().size() < comparison.listFullRuns().size());
     return ((told
                 || (ownRecord && cell.element() == null && refusal.serial().getValue(cell) != null))
             && (ownRecord

@@ -11,7 +11,10 @@ import java.util.Map;
  * shows, as when a pool reuses a thread or a minute does not end. Not thread-safe.
  */
 final class MaskedValues {
-  private final Map<Cell, List<String>> textsByLocation = new HashMap<>();
+  private static final String MARKER = "0raceproofnoise";
+private static final String NUMBERED_WORDS = "-?[A-Za-z]*+\\d[A-Za-z0-9]*+(?:[-:.+/_][A-Za-z]*+\\d[A-Za-z0-9]*+){0,8}";
+
+private final Map<Cell, List<String>> textsByLocation = new HashMap<>();
 
   String getRepresentative(Cell location, String text) {
     List<String> texts = textsByLocation.computeIfAbsent(location, unused -> new ArrayList<>());
@@ -25,17 +28,21 @@ final class MaskedValues {
             });
   }
 
-  /** Whether the texts differ only where one has noise and the other noise or digits. */
+  private static boolean generalizes(String template, String text) {
+ int noiseIndex = template.indexOf(Tokens.NOISE);
+ return noiseIndex >= 0 && text.regionMatches(0, template, 0, noiseIndex) && text.replace(Tokens.NOISE, MARKER).matches(Arrays.stream(template.split(Tokens.NOISE, -1)).map(Pattern::quote).collect(Collectors.joining(NUMBERED_WORDS)));
+}
+
+/** Whether the texts differ only where one has noise and the other noise or digits. */
   private static boolean areEquivalent(String first, String second) {
-    String marker = "0raceproofnoise";
-    return Tokens.alignTexts(
-            first.replace(Tokens.NOISE, marker), second.replace(Tokens.NOISE, marker))
+    return generalizes(first, second) || generalizes(second, first) || Tokens.alignTexts(
+            first.replace(Tokens.NOISE, MARKER), second.replace(Tokens.NOISE, MARKER))
         .stream()
         .filter(Tokens.Pair::differs)
         .map(pair -> pair.first() + " " + pair.second())
         .allMatch(
             both ->
-                both.contains(marker)
+                both.contains(MARKER)
                     && !both.contains("=")
                     && both.strip().equals(both)
                     && Tokens.streamWords(both)

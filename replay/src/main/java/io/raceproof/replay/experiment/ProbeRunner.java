@@ -49,7 +49,7 @@ final class ProbeRunner {
   }
 
   void addReaders(List<Trace> traces) {
-    traces.forEach(trace -> readerTraces.put(trace.traceId(), trace));
+    traces.stream().filter(trace -> context.plan().eventsByActor().stream().flatMap(List::stream).noneMatch(event -> event.position().traceId() == trace.traceId())).forEach(trace -> readerTraces.put(trace.traceId(), trace));
   }
 
   /**
@@ -130,7 +130,7 @@ final class ProbeRunner {
                     new Trace(
                         trace.traceId(),
                         trace.events().stream()
-                            .map(this::moveToRunningProcess)
+                            .map(this::moveToRunningProcess).map(event -> trace.traceId() == probe.traceId() ? shiftClocks(event, probe.delay(), reader) : event)
                             .map(
                                 event ->
                                     event
@@ -154,7 +154,22 @@ final class ProbeRunner {
                                 StoreDrivers.getPattern(substitution.applyTo(access.resource())))));
   }
 
-  private Event moveToRunningProcess(Event event) {
+  /** A reader's example may be days old, so it is first moved to the time of the actors. */
+private Event shiftClocks(Event event, Duration delay, boolean reader) {
+ Position old = event.position();
+ long endMicros = context.plan().eventsByActor().stream().flatMap(List::stream).mapToLong(each -> each.position().endMicros()).max().orElseThrow();
+ long micros = TimeUnit.MICROSECONDS.convert(delay) + (reader || !delay.isZero() ? endMicros - old.traceStartMicros() : 0);
+ Operation operation = event.operation();
+ if (event.kind() == EventKind.VALUES) {
+  List<ConsumedValue> values = ConsumedValue.decodeAll(operation.request()).stream().map(value -> switch (value.source()) {
+    case EPOCH_NANOS, MONOTONIC_NANOS -> new ConsumedValue(value.source(), value.callerHash(), value.value() + TimeUnit.MICROSECONDS.toNanos(micros));
+    case RANDOM_BITS, UUID_BITS -> value; }).toList();
+  operation = new Operation(operation.protocol(), operation.target(), ConsumedValue.encodeAll(values), operation.response(), operation.completion());
+ }
+ return new Event(event.kind(), event.origin(), event.site(), new Position(old.traceId(), old.label(), old.traceStartMicros() + micros, old.startMicros() + micros, old.endMicros() + micros), event.task(), operation, event.accesses(), event.messages());
+}
+
+private Event moveToRunningProcess(Event event) {
     Origin origin =
         origins.contains(event.origin())
             ? event.origin()

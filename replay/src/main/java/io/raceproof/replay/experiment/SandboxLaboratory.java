@@ -203,7 +203,7 @@ public final class SandboxLaboratory implements Laboratory {
       substitutions.replaceAll((text, replacement) -> newIds.applyTo(replacement));
       run =
           probes.runProbe(
-              new Probe(probe.traceId(), substitutions), changedKeys, experiment.perturbation());
+              new Probe(probe.traceId(), substitutions, probe.delay()), changedKeys, experiment.perturbation());
     }
     return run;
   }
