@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +82,12 @@ public record Healing(Comparison comparison) {
       if (!comparison.listDifferences(reference).contains(cell)) {
         continue;
       }
-      if (!bound.isEmpty() && bound.stream().allMatch(probe -> probe.own() && forgetsInTime(probe, cell, reference)) && !probes.hasUnboundReader(cell)) { return Optional.of(key + " has no effect after max_staleness"); }
-Optional<String> repair =
+      if (!bound.isEmpty()
+          && bound.stream().allMatch(probe -> forgetsInTime(probe, cell, reference))
+          && !probes.hasUnboundReader(cell)) {
+        return Optional.of(key + " has no effect after max_staleness");
+      }
+      Optional<String> repair =
           bound.stream()
               .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
               .map(
@@ -232,18 +237,39 @@ Optional<String> repair =
     return Probes.haveOtherAnswers(actual, expected);
   }
 
-  /** Whether the request builds on the difference now but not later, as with a token bucket or a window in the key. */
-private boolean forgetsInTime(Probes.BoundProbe probe, Cell cell, Observation reference) {
- Observer observer = comparison.getContext().observer();
- Predicate<Duration> forgets = delay -> observer.observeRaw(getSuspectExperiment().withProbe(probe.probe().withDelay(delay)))
-   .filter(actual -> !actual.getBehavior(0).actions().isEmpty())
-   .filter(actual -> actual.streamAccesses(cell).findAny().isEmpty()
-      ? actual.streamAccesses().anyMatch(access -> comparison.getContext().haveSamePattern(access.getKey(), comparison.findConcreteKey(cell)))
-      : observer.observeRaw(Experiment.of(reference.getSubject()).withProbe(probe.probe().withDelay(delay))).filter(expected -> expected.agreesOn(cell, actual)).isPresent()).isPresent();
- return forgets.test(getMaxStaleness()) && !forgets.test(Duration.ZERO);
-}
+  /**
+   * Whether the request builds on the difference now but not later, as with a token bucket or a
+   * window in the key.
+   */
+  private boolean forgetsInTime(Probes.BoundProbe probe, Cell cell, Observation reference) {
+    Observer observer = comparison.getContext().observer();
+    Predicate<Duration> forgets =
+        delay ->
+            observer
+                .observeRaw(getSuspectExperiment().withProbe(probe.probe().withDelay(delay)))
+                .filter(actual -> !actual.getBehavior(0).actions().isEmpty())
+                .filter(
+                    actual ->
+                        actual.streamAccesses(cell).findAny().isEmpty()
+                            ? actual
+                                .streamAccesses()
+                                .anyMatch(
+                                    access ->
+                                        comparison
+                                            .getContext()
+                                            .haveSamePattern(
+                                                access.getKey(), comparison.findConcreteKey(cell)))
+                            : observer
+                                .observeRaw(
+                                    Experiment.of(reference.getSubject())
+                                        .withProbe(probe.probe().withDelay(delay)))
+                                .filter(expected -> expected.agreesOn(cell, actual))
+                                .isPresent())
+                .isPresent();
+    return forgets.test(getMaxStaleness()) && !forgets.test(Duration.ZERO);
+  }
 
-private boolean isDue(@Nullable Duration period) {
+  private boolean isDue(@Nullable Duration period) {
     return period != null && period.compareTo(getMaxStaleness()) <= 0;
   }
 

@@ -93,6 +93,10 @@ public record Probes(Comparison comparison) {
         || readers.stream().anyMatch(reader -> bindReader(reader, cell).isEmpty());
   }
 
+  public boolean hasProbe(Cell cell) {
+    return !listOwnProbes(cell).isEmpty() || !listReaders(cell).isEmpty();
+  }
+
   /** Whether a job or a consumer is known to read keys like {@code key}. */
   public boolean hasBackgroundReader(Resource key) {
     return comparison.getContext().laboratory().findReaders(key).stream()
@@ -192,7 +196,12 @@ public record Probes(Comparison comparison) {
         .map(
             substitutions ->
                 new BoundProbe(
-                    new Probe(reader.trace().traceId(), substitutions, reader.period() == null ? Duration.ZERO : comparison.getContext().declarations().maxStaleness()),
+                    new Probe(
+                        reader.trace().traceId(),
+                        substitutions,
+                        reader.period() == null
+                            ? Duration.ZERO
+                            : comparison.getContext().declarations().maxStaleness()),
                     root,
                     false,
                     reader.period()))

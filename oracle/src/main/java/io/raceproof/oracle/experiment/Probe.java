@@ -1,5 +1,6 @@
 package io.raceproof.oracle.experiment;
 
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -9,6 +10,11 @@ import java.util.Map;
  * @param delay how long after the actors it starts, by the clocks that it reads
  */
 public record Probe(long traceId, Map<String, String> substitutions, Duration delay) {
-public Probe(long traceId, Map<String, String> substitutions) { this(traceId, substitutions, Duration.ZERO); }
+  public Probe(long traceId, Map<String, String> substitutions) {
+    this(traceId, substitutions, Duration.ZERO);
+  }
 
-public Probe withDelay(Duration replacement) { return new Probe(traceId, substitutions, replacement); } }
+  public Probe withDelay(Duration replacement) {
+    return new Probe(traceId, substitutions, replacement);
+  }
+}

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds a write that is missing or wrong because its actor decided by a stale read. */
 public record DerivedWrites(Comparison comparison) {
@@ -150,7 +151,12 @@ public record DerivedWrites(Comparison comparison) {
                 write ->
                     comparison.getSuspect().getBehavior(write.getActor()).hasSafeMethod()
                         && write.isAddition())
-        && Refusal.listEscaped(comparison).isEmpty()
+        && Stream.concat(comparison.getSuspect().streamWrites(cell), reference.streamWrites(cell))
+            .noneMatch(
+                write ->
+                    write.getActor() >= 0
+                        && comparison.listFullRuns().stream()
+                            .anyMatch(serial -> omitsWork(serial, write.getActor())))
         && new Probes(comparison).findObserver(cell, reference).isPresent();
   }
 
@@ -172,6 +178,8 @@ public record DerivedWrites(Comparison comparison) {
         if (!words.isEmpty()
             && !actual.hasSafeMethod()
             && !omitsWork(serial, actor)
+            && (cell.element() != null
+                || comparison.getSoloRun(order.get(0)).agreesOn(cell, comparison.getSeed()))
             && value.equals(suspect.getBehavior(order.get(0)).answer().get(name))
             && suspect.isWrittenBy(cell, actor)
             && !suspect.agreesOn(cell, serial)

@@ -13,9 +13,9 @@ import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
-import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.AccessType;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -48,10 +49,25 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
    */
   public boolean isLimitedInTime() {
     List<Cell> checked = listCheckedCells();
-    Predicate<Cell> counts = cell -> comparison.getSuspect().streamEntries(cell).findAny().isPresent()
-        && (comparison.getSeed().streamCells().anyMatch(seeded -> comparison.getContext().haveSamePattern(seeded.getKey(), comparison.findConcreteKey(cell)))
-            || comparison.getSuspect().streamWrites(cell).allMatch(write -> write.getType() == AccessType.INCREMENT));
-    return checked.stream().anyMatch(counts) && (checked.stream().allMatch(new Healing(comparison)::expiresInTime) || refusals.get(0).lapsesInTime());
+    Predicate<Cell> counts =
+        cell ->
+            comparison.getSuspect().streamEntries(cell).findAny().isPresent()
+                && (comparison
+                        .getSeed()
+                        .streamCells()
+                        .anyMatch(
+                            seeded ->
+                                comparison
+                                    .getContext()
+                                    .haveSamePattern(
+                                        seeded.getKey(), comparison.findConcreteKey(cell)))
+                    || comparison
+                        .getSuspect()
+                        .streamWrites(cell)
+                        .allMatch(write -> write.getType() == AccessType.INCREMENT));
+    return checked.stream().anyMatch(counts)
+        && (checked.stream().allMatch(new Healing(comparison)::expiresInTime)
+            || refusals.get(0).lapsesInTime());
   }
 
   public boolean isAnswered() {
@@ -75,8 +91,10 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   /** The cell that decides the refusal ends as after no serial order. */
   private Optional<Violation> findChangedCheck() {
     // A check that only skips needless work in one order, as for a maximum, refuses nobody.
- if (!isAnswered() && refusals.size() < comparison.listFullRuns().size()) { return Optional.empty(); }
- Set<Cell> deciding = new HashSet<>();
+    if (!isAnswered() && refusals.size() < comparison.listFullRuns().size()) {
+      return Optional.empty();
+    }
+    Set<Cell> deciding = new HashSet<>();
     for (Refusal refusal : refusals) {
       List<Cell> differences = comparison.listDifferences();
       List<Cell> checked =
@@ -186,6 +204,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                                                       Objects.toString(run.getValue(cell), id))))
                           .toList()
                           .equals(List.of(true, false))
+                      && comparison.getSuspect().getRun().finalState().entries().stream()
+                          .noneMatch(entry -> entry.key().key().contains(id))
                       && !observer.dependsOnClock(first.getSubject(), cell);
                 });
   }

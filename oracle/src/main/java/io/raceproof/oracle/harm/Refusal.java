@@ -14,8 +14,11 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A serial run in which {@code actor} omits work that it does alone, because of what earlier actors
@@ -39,7 +42,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                 comparison.getSerialRun(order),
                 comparison.getSerialRun(earlier),
                 order.get(order.size() - 1));
-        if (!refusal.listOmittedActions().isEmpty()) {
+        if (!refusal.listOmittedActions().isEmpty() && !refusal.selectsOtherTarget()) {
           refusals.add(refusal);
         }
       }
@@ -157,12 +160,51 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
   }
 
   /** Whether the same request is accepted once the maximum staleness has passed. */
-boolean lapsesInTime() {
- return getBehavior().findRoot().flatMap(root -> comparison.getContext().observer().observeRaw(Experiment.of(before.getSubject()).withProbe(new Probe(root.position().traceId(), Map.of(), comparison.getContext().declarations().maxStaleness()))))
-   .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions())).isPresent();
-}
+  boolean lapsesInTime() {
+    return getBehavior()
+        .findRoot()
+        .flatMap(
+            root ->
+                comparison
+                    .getContext()
+                    .observer()
+                    .observeRaw(
+                        Experiment.of(before.getSubject())
+                            .withProbe(
+                                new Probe(
+                                    root.position().traceId(),
+                                    Map.of(),
+                                    comparison.getContext().declarations().maxStaleness()))))
+        .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions()))
+        .isPresent();
+  }
 
-private boolean isOmitted(StepAccess write) {
+  /**
+   * Whether the actor does its work on another of the keys that it compared, so that nobody is
+   * refused.
+   */
+  private boolean selectsOtherTarget() {
+    Observation alone = comparison.getSoloRun(actor);
+    return serial
+        .streamAccesses(actor)
+        .filter(StepAccess::isWrite)
+        .anyMatch(
+            write ->
+                before.streamAccesses().noneMatch(other -> other.isWrite() && other.overlaps(write))
+                    && alone
+                        .streamAccesses(actor)
+                        .filter(write::overlaps)
+                        .map(StepAccess::getType)
+                        .collect(Collectors.toSet())
+                        .equals(Set.of(AccessType.READ))
+                    && comparison
+                        .getSuspect()
+                        .streamAccesses()
+                        .noneMatch(
+                            other -> other.isWrite() && other.getKey().equals(write.getKey())));
+  }
+
+  private boolean isOmitted(StepAccess write) {
     return write.getActor() == actor
         && listOmittedActions().stream()
             .anyMatch(action -> action.frames().equals(write.step().event().site().frames()));
@@ -171,7 +213,7 @@ private boolean isOmitted(StepAccess write) {
   private boolean isEscaped() {
     Behavior actual = comparison.getSuspect().getBehavior(actor);
     Behavior alone = comparison.getSoloBehavior(actor);
-    if (storesRefusal()) {
+    if (storesRefusal() || Collections.disjoint(actual.actions(), listOmittedActions())) {
       return false;
     }
     if (!isAnswered()) {

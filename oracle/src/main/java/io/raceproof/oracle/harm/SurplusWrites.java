@@ -84,7 +84,8 @@ record SurplusWrites(DoubleWins win) {
               comparison.getInputs().collectOwnWords(actor))) {
         return Optional.of("Each request keeps what only one of them may get.");
       }
-      if (refusal.isEmpty() || isResult(cell, refusal.get(), told)) {
+      if (new Probes(comparison).hasProbe(cell)
+          && (refusal.isEmpty() || isResult(cell, refusal.get(), told))) {
         Optional<Site> observer = new Probes(comparison).findObserver(cell, serial);
         if (observer.isPresent()) {
           return Optional.of(Phrases.describeSite(observer.get()) + " returns the wrong value.");

@@ -2,9 +2,13 @@ package io.raceproof.replay.experiment;
 
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
@@ -27,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,7 +54,13 @@ final class ProbeRunner {
   }
 
   void addReaders(List<Trace> traces) {
-    traces.stream().filter(trace -> context.plan().eventsByActor().stream().flatMap(List::stream).noneMatch(event -> event.position().traceId() == trace.traceId())).forEach(trace -> readerTraces.put(trace.traceId(), trace));
+    traces.stream()
+        .filter(
+            trace ->
+                context.plan().eventsByActor().stream()
+                    .flatMap(List::stream)
+                    .noneMatch(event -> event.position().traceId() == trace.traceId()))
+        .forEach(trace -> readerTraces.put(trace.traceId(), trace));
   }
 
   /**
@@ -130,7 +141,12 @@ final class ProbeRunner {
                     new Trace(
                         trace.traceId(),
                         trace.events().stream()
-                            .map(this::moveToRunningProcess).map(event -> trace.traceId() == probe.traceId() ? shiftClocks(event, probe.delay(), reader) : event)
+                            .map(this::moveToRunningProcess)
+                            .map(
+                                event ->
+                                    trace.traceId() == probe.traceId()
+                                        ? shiftClocks(event, probe.delay(), reader)
+                                        : event)
                             .map(
                                 event ->
                                     event
@@ -155,21 +171,57 @@ final class ProbeRunner {
   }
 
   /** A reader's example may be days old, so it is first moved to the time of the actors. */
-private Event shiftClocks(Event event, Duration delay, boolean reader) {
- Position old = event.position();
- long endMicros = context.plan().eventsByActor().stream().flatMap(List::stream).mapToLong(each -> each.position().endMicros()).max().orElseThrow();
- long micros = TimeUnit.MICROSECONDS.convert(delay) + (reader || !delay.isZero() ? endMicros - old.traceStartMicros() : 0);
- Operation operation = event.operation();
- if (event.kind() == EventKind.VALUES) {
-  List<ConsumedValue> values = ConsumedValue.decodeAll(operation.request()).stream().map(value -> switch (value.source()) {
-    case EPOCH_NANOS, MONOTONIC_NANOS -> new ConsumedValue(value.source(), value.callerHash(), value.value() + TimeUnit.MICROSECONDS.toNanos(micros));
-    case RANDOM_BITS, UUID_BITS -> value; }).toList();
-  operation = new Operation(operation.protocol(), operation.target(), ConsumedValue.encodeAll(values), operation.response(), operation.completion());
- }
- return new Event(event.kind(), event.origin(), event.site(), new Position(old.traceId(), old.label(), old.traceStartMicros() + micros, old.startMicros() + micros, old.endMicros() + micros), event.task(), operation, event.accesses(), event.messages());
-}
+  private Event shiftClocks(Event event, Duration delay, boolean reader) {
+    Position old = event.position();
+    long endMicros =
+        context.plan().eventsByActor().stream()
+            .flatMap(List::stream)
+            .mapToLong(each -> each.position().endMicros())
+            .max()
+            .orElseThrow();
+    long micros =
+        TimeUnit.MICROSECONDS.convert(delay)
+            + (reader || !delay.isZero() ? endMicros - old.traceStartMicros() : 0);
+    Operation operation = event.operation();
+    if (event.kind() == EventKind.VALUES) {
+      List<ConsumedValue> values =
+          ConsumedValue.decodeAll(operation.request()).stream()
+              .map(
+                  value ->
+                      switch (value.source()) {
+                        case EPOCH_NANOS, MONOTONIC_NANOS ->
+                            new ConsumedValue(
+                                value.source(),
+                                value.callerHash(),
+                                value.value() + TimeUnit.MICROSECONDS.toNanos(micros));
+                        case RANDOM_BITS, UUID_BITS -> value;
+                      })
+              .toList();
+      operation =
+          new Operation(
+              operation.protocol(),
+              operation.target(),
+              ConsumedValue.encodeAll(values),
+              operation.response(),
+              operation.completion());
+    }
+    return new Event(
+        event.kind(),
+        event.origin(),
+        event.site(),
+        new Position(
+            old.traceId(),
+            old.label(),
+            old.traceStartMicros() + micros,
+            old.startMicros() + micros,
+            old.endMicros() + micros),
+        event.task(),
+        operation,
+        event.accesses(),
+        event.messages());
+  }
 
-private Event moveToRunningProcess(Event event) {
+  private Event moveToRunningProcess(Event event) {
     Origin origin =
         origins.contains(event.origin())
             ? event.origin()

@@ -12,6 +12,7 @@ import io.raceproof.oracle.experiment.TrialRecord;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -113,7 +114,17 @@ public final class SandboxLaboratory implements Laboratory {
         unused -> {
           List<Trace> traces = readerSource.findReaders(List.of(key));
           probes.addReaders(traces);
+          // Examples under several endpoints may run the same code.
+          Set<List<List<CodeFrame>>> paths = new HashSet<>();
           return traces.stream()
+              .filter(
+                  trace ->
+                      paths.add(
+                          trace.events().stream()
+                              .filter(event -> !event.accesses().isEmpty())
+                              .map(event -> event.site().frames())
+                              .distinct()
+                              .toList()))
               .flatMap(
                   trace ->
                       trace
@@ -203,7 +214,9 @@ public final class SandboxLaboratory implements Laboratory {
       substitutions.replaceAll((text, replacement) -> newIds.applyTo(replacement));
       run =
           probes.runProbe(
-              new Probe(probe.traceId(), substitutions, probe.delay()), changedKeys, experiment.perturbation());
+              new Probe(probe.traceId(), substitutions, probe.delay()),
+              changedKeys,
+              experiment.perturbation());
     }
     return run;
   }

@@ -71,7 +71,7 @@ final class CallMoves {
           reply.or(
               () ->
                   counterpart
-                      .or(() -> StubReplies.listExamples(plan, call).stream().findFirst())
+                      .or(() -> StubReplies.findStandIn(plan, call))
                       .map(recorded -> new StubReplies.Reply(recorded, false)));
     } else if (!repeatsRecording
         && !plan.argumentNoise().isMeasured(call)

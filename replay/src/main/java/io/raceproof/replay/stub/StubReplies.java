@@ -1,10 +1,12 @@
 package io.raceproof.replay.stub;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
@@ -102,6 +104,30 @@ public final class StubReplies {
             .filter(events -> events.contains(recorded))
             .flatMap(List::stream),
         plan.recording().getTrace(recorded.position().traceId()).events().stream());
+  }
+
+  /**
+   * Finds any reply with which an experiment can go on. It only has to show that a declared effect
+   * is attempted.
+   */
+  public static Optional<Event> findStandIn(ReplayPlan plan, Event call) {
+    Operation operation = call.operation();
+    return listExamples(plan, call).stream()
+        .findFirst()
+        .or(
+            () ->
+                Events.findDependencyKind(call, plan.declarations()) != Dependency.Kind.EFFECT
+                    ? Optional.empty()
+                    : Optional.of(
+                        call.withOperation(
+                            new Operation(
+                                operation.protocol(),
+                                operation.target(),
+                                operation.request(),
+                                new RecordedResponse(
+                                        200, List.of(), HttpBody.of(Bytes.ofUtf8("{}")))
+                                    .encode(),
+                                Completion.REPLIED))));
   }
 
   private static boolean hasWholeReply(Event call) {
