@@ -13,9 +13,13 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Predicates on single events and pairs of events, recorded or replayed. */
 public final class Events {
@@ -82,6 +86,20 @@ public final class Events {
             ? 0
             : (long) first.task().clockUncertaintyMicros() + second.task().clockUncertaintyMicros();
     return firstMicros + uncertainty < secondMicros;
+  }
+
+  /** Returns the results of the increments among {@code events}, and their generated keys. */
+  public static Set<String> findAllocatedIds(Stream<Event> events) {
+    return events
+        .flatMap(
+            event ->
+                Stream.concat(
+                    event.accesses().stream()
+                        .filter(Access::isUnitIncrement)
+                        .map(access -> Long.toString(access.after().number())),
+                    StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
+                        .flatMap(driver -> driver.listAllocatedIds(event).stream())))
+        .collect(Collectors.toSet());
   }
 
   /** Returns a call's method, target and generalized path. */

@@ -113,7 +113,10 @@ record Workflows(Recording recording, Resource contested) {
     Map<String, String> namesByValue = new HashMap<>();
     HttpFields.parseResponse(predecessor)
         .forEach((name, value) -> namesByValue.putIfAbsent(value, name));
-    HttpFields.parseRequest(predecessor).values().forEach(namesByValue::remove);
+    Set<String> allocatedIds = Events.findAllocatedIds(streamEvents(List.of(predecessor)));
+    HttpFields.parseRequest(predecessor).values().stream()
+        .filter(value -> !allocatedIds.contains(value))
+        .forEach(namesByValue::remove);
     Map<String, String> otherFields = HttpFields.parseRequest(otherEntry);
     Map<String, String> responseNames = new TreeMap<>();
     HttpFields.parseRequest(entry)

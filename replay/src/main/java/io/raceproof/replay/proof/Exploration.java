@@ -140,7 +140,7 @@ final class Exploration {
       RunResult suspect = runner.execute(schedule);
       search.addResult(schedule, suspect);
       suspectSteps.addAll(suspect.operations());
-      return judge.proveHarm(schedule, suspect);
+      return suspect.feasible() ? judge.proveHarm(schedule, suspect) : Optional.empty();
     } catch (SandboxException e) {
       addDoubt(e.toVerdict());
       return Optional.empty();

@@ -62,7 +62,7 @@ final class CallMoves {
             plan,
             call,
             counterpart,
-            StubReplies.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
+            Events.findAllocatedIds(log.getCompletedSteps().stream().map(RunStep::event)));
     boolean repeatsRecording = reply.filter(each -> !each.borrowed()).isPresent();
     if (schedule.alteredInputs()) {
       log.addWaitingCall(call);

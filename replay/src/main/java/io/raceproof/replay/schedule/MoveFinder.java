@@ -50,7 +50,7 @@ final class MoveFinder {
     plan = context.plan();
     deliveries = new Deliveries(context, log, schedule.actorOrder());
     timeouts = new RecordedTimeouts(context, log);
-    order = new OutsideOrderCheck(context, schedule, log, deliveries);
+    order = new OutsideOrderCheck(context, schedule, log, deliveries, new BrokenEdges());
     entries = new EntryMoves(order);
     calls = new CallMoves(order, this::collectEvents);
     for (int rootIndex = 0; rootIndex < plan.actors().roots().size(); rootIndex++) {
@@ -88,6 +88,14 @@ final class MoveFinder {
             "No consumer in the sandbox polled for a recorded message",
             "check that the catalog entry starts the service's consumers")
         : doubt;
+  }
+
+  void addSelection(Move selected, List<Move> moves) {
+    order.brokenEdges().addSelection(selected, moves);
+  }
+
+  boolean isFeasible() {
+    return order.isFeasible();
   }
 
   /** Logs the events that the previous move completed. */

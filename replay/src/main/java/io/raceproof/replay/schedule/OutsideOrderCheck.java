@@ -2,19 +2,29 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.sandbox.testbed.Gate;
 import java.util.Comparator;
 import java.util.List;
 
 /** Applies the plan's outside order to one run. Not thread-safe. */
-record OutsideOrderCheck(RunContext context, Schedule schedule, RunLog log, Deliveries deliveries) {
+record OutsideOrderCheck(
+    RunContext context,
+    Schedule schedule,
+    RunLog log,
+    Deliveries deliveries,
+    BrokenEdges brokenEdges) {
   /** Returns whether the recorded root entry or call {@code input} may start or be answered. */
   Move.Readiness getReadiness(Event input) {
     if (schedule.mode() != Schedule.Mode.SUSPECT) {
       return Move.Readiness.READY;
     }
-    return context.outsideOrder().listEdges(input).stream()
-        .filter(edge -> !hasGoneOut(edge.output()))
+    List<OutsideOrder.Edge> unmet =
+        context.outsideOrder().listEdges(input).stream()
+            .filter(edge -> !hasGoneOut(edge.output()))
+            .toList();
+    brokenEdges.addUnmet(unmet);
+    return unmet.stream()
         .map(edge -> edge.certain() ? Move.Readiness.ORDERED : Move.Readiness.POSSIBLY_ORDERED)
         .max(Comparator.naturalOrder())
         .orElse(Move.Readiness.READY);
@@ -38,6 +48,11 @@ record OutsideOrderCheck(RunContext context, Schedule schedule, RunLog log, Deli
    */
   boolean repeatsProduction() {
     return context.counterparts().isRecordedOrder(log.getCompletedSteps());
+  }
+
+  /** Whether the finished run kept the order. */
+  boolean isFeasible() {
+    return brokenEdges.listOutputs().stream().noneMatch(this::hasGoneOut);
   }
 
   /** A call has gone out as soon as it waits at its gate. */

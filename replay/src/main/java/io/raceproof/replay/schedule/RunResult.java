@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param doubt why a harm in this run would prove nothing; null if it would
  * @param blocked whether an actor waited for another outside any gate, as for a monitor or a
  *     server's only thread
+ * @param feasible false if a suspect run could only end by breaking the outside order
  */
 public record RunResult(
     Run run,
     List<RunStep> operations,
     List<StoreState> statesAfterSteps,
     Verdict.@Nullable Inconclusive doubt,
-    boolean blocked) {}
+    boolean blocked,
+    boolean feasible) {}

@@ -118,6 +118,7 @@ public final class Scheduler {
               "A run did not end within " + MAX_MOVE_COUNT + " steps",
               "add what the requests wait for to the catalog");
         }
+        finder.addSelection(move.get(), moves);
         move.get().action().perform();
         finder.collectEvents();
         if (captureStates) {
@@ -151,7 +152,8 @@ public final class Scheduler {
           log.listOperations(),
           states,
           doubt,
-          blocked);
+          blocked,
+          finder.isFeasible());
     } finally {
       context.testbed().endRun();
     }

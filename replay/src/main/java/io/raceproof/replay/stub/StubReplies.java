@@ -2,7 +2,6 @@ package io.raceproof.replay.stub;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -12,11 +11,9 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers stubbed calls from the recording. */
@@ -39,7 +36,8 @@ public final class StubReplies {
             .filter(
                 example ->
                     arguments.matches(
-                        CallArguments.of(example, findAllocatedIds(streamWorkflow(plan, example))),
+                        CallArguments.of(
+                            example, Events.findAllocatedIds(streamWorkflow(plan, example))),
                         noisyNames))
             .toList();
     // In another build, the same call comes from another site.
@@ -68,20 +66,6 @@ public final class StubReplies {
         .filter(example -> example.operation().completion() == Completion.REPLIED)
         .findFirst()
         .map(example -> new Reply(example, true));
-  }
-
-  /** Returns the results of the increments among {@code events}, and their generated keys. */
-  public static Set<String> findAllocatedIds(Stream<Event> events) {
-    return events
-        .flatMap(
-            event ->
-                Stream.concat(
-                    event.accesses().stream()
-                        .filter(Access::isUnitIncrement)
-                        .map(access -> Long.toString(access.after().number())),
-                    StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
-                        .flatMap(driver -> driver.listAllocatedIds(event).stream())))
-        .collect(Collectors.toSet());
   }
 
   /** Lists the recorded calls with the route of {@code call} and a whole reply. */

@@ -86,6 +86,10 @@ public final class TraceBuilder {
 
   private TraceBuilder addCommand(
       Label label, long micros, AccessType type, String key, ValueSummary summary) {
+    ValueSummary before = type.isWrite() ? ValueSummary.UNKNOWN : summary;
+    if (type == AccessType.INCREMENT) {
+      before = ValueSummary.ofNumber(summary.number() - 1);
+    }
     Operation operation =
         new Operation(
             Protocol.REDIS,
@@ -97,12 +101,7 @@ public final class TraceBuilder {
         EventKind.COMMAND,
         new Position(traceId, label, startMicros, micros, micros + 1),
         operation,
-        List.of(
-            new Access(
-                new Resource(operation.target(), key, ""),
-                type,
-                type.isWrite() ? ValueSummary.UNKNOWN : summary,
-                summary)));
+        List.of(new Access(new Resource(operation.target(), key, ""), type, before, summary)));
   }
 
   /** Adds a call to an unwatched service. */

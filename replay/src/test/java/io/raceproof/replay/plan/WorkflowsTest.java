@@ -48,6 +48,17 @@ class WorkflowsTest {
   }
 
   @Test
+  void joinsByAnAllocatedIdThatEqualsAnArgument() {
+    TraceBuilder order =
+        createOrder(1, 2)
+            .setExchange("/orders?quantity=2", "{\"id\":2}")
+            .addAccess(130, AccessType.INCREMENT, "sequence", 2);
+
+    assertThat(planWorkflows(createPayment(3, 2), createPayment(4, 3), order, createOrder(2, 3)))
+        .isPresent();
+  }
+
+  @Test
   void bindsOnlyTheIdThatTheRunReturned() {
     FollowUp followUp =
         planWorkflows(

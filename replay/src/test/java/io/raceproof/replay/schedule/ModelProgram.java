@@ -102,7 +102,7 @@ record ModelProgram(List<List<Instruction>> actors) {
       if (move.isEmpty()) {
         Run run = new Run(schedule.actorOrder(), steps, new StoreState(List.of()));
         return new Execution(
-            new RunResult(run, steps, List.of(), null, blocked), machine.getOutcome());
+            new RunResult(run, steps, List.of(), null, blocked, true), machine.getOutcome());
       }
       int actor = move.get().actor();
       counts[actor]++;
