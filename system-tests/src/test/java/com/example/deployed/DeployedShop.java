@@ -95,6 +95,17 @@ public final class DeployedShop {
     return (exchange, segments) -> {
       String operation = segments.get(0);
       String id = segments.get(1);
+      if (operation.equals("earn") || operation.equals("payout")) {
+        long points =
+            Long.parseLong(
+                sendRequest("GET", urls.get(0) + "/get/points:" + id).replace("null", "0"));
+        Thread.sleep(RACE_WINDOW_MILLIS);
+        return sendRequest(
+            "POST",
+            operation.equals("earn")
+                ? urls.get(0) + "/set/points:" + id + "/" + (points + 50)
+                : urls.get(2) + "/payout?amount=" + points);
+      }
       boolean accepted =
           operation.equals("safe")
               ? sendRequest("POST", urls.get(0) + "/claim/safe:" + id).equals("1")

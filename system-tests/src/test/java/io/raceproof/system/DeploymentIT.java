@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,23 +39,24 @@ class DeploymentIT extends ServiceFixture {
   private final int textsPort = servicePort + 3;
   private final int infrastructurePort = servicePort + 4;
 
-  @Test
-  void provesRacesThatOccurredBeforeTheirDeclaration() throws Exception {
-    HttpServer infrastructure =
-        DeployedShop.startServer(infrastructurePort, this::serveInfrastructure);
-    Path configuration = writeCatalog(List.of());
-    try {
-      startProcess(
-          "redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+  private HttpServer infrastructure;
 
-      startService(configuration);
-      startInstrumented("ledger", listArguments("ledger", ledgerPort, redisPort));
-      startInstrumented("texts", listArguments("texts", textsPort, 0));
-      List.of(redisPort, ledgerPort, textsPort).forEach(ServiceFixture::waitForPort);
-      List.of("safe/1", "charge/2", "refund/3").forEach(this::sendTwice);
-    } finally {
-      infrastructure.stop(0);
-    }
+  @AfterEach
+  void stopInfrastructure() {
+    infrastructure.stop(0);
+  }
+
+  @Test
+  void provesRacesThatOccurredBeforeTheirDeclarationOrReader() throws Exception {
+    infrastructure = DeployedShop.startServer(infrastructurePort, this::serveInfrastructure);
+    Path configuration = writeCatalog(List.of());
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+
+    startService(configuration);
+    startInstrumented("ledger", listArguments("ledger", ledgerPort, redisPort));
+    startInstrumented("texts", listArguments("texts", textsPort, 0));
+    List.of(redisPort, ledgerPort, textsPort).forEach(ServiceFixture::waitForPort);
+    List.of("safe/1", "charge/2", "refund/3", "earn/4711").forEach(this::sendTwice);
 
     waitForFindings(
         findings ->
@@ -69,14 +71,19 @@ class DeploymentIT extends ServiceFixture {
           assertThat(findings.findValuesAsText("state"))
               .as("%s", findings)
               .containsOnly("confirmed", "refuted");
-          assertThat(listVariants())
-              .hasSize(2)
-              .allSatisfy(
-                  variant ->
-                      assertThat(variant.toString())
-                          .contains("north-order:", "duplicate_effect")
-                          .doesNotContain("north-safe:"));
+          assertThat(describeVariants())
+              .containsExactlyInAnyOrder(
+                  "north-order:2 high", "north-order:3 high", "north-points:4711 low");
         });
+    client.send(
+        createRequest("POST", servicePort, "payout/4711").build(),
+        HttpResponse.BodyHandlers.discarding());
+    waitForFindings(
+        findings ->
+            assertThat(describeVariants())
+                .as("%s", findings)
+                .hasSize(3)
+                .contains("north-points:4711 high"));
 
     for (JsonNode variant : listVariants()) {
       String id = variant.required("id").asText();
@@ -94,7 +101,7 @@ class DeploymentIT extends ServiceFixture {
             runRaceproof(
                 "replay", directory.resolve("bundles"), "--json", "--config=" + configuration))
         .map(rerun -> rerun.required("result").asText())
-        .containsExactly("reproduced", "reproduced");
+        .containsExactly("reproduced", "reproduced", "reproduced");
   }
 
   @Override
@@ -192,6 +199,14 @@ class DeploymentIT extends ServiceFixture {
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(() -> assertion.accept(listFindings()));
+  }
+
+  private List<String> describeVariants() throws IOException {
+    return listVariants().stream()
+        .map(
+            variant ->
+                variant.at("/resources/0").asText() + " " + variant.required("severity").asText())
+        .toList();
   }
 
   private List<JsonNode> listVariants() throws IOException {

@@ -38,6 +38,9 @@ final class ExampleExtractor {
   private static final int MAX_TRACE_COUNT = 16;
   private static final int MAX_SEARCHED_BYTES = 8192;
 
+  /** A later start ranks higher, because its registry may list more services. */
+  private static final long STARTUP_RANK_MICROS = 10_000_000;
+
   private final Map<Long, Trace> traces = new HashMap<>();
   private final Map<Long, List<Event>> deliveriesByMessage = new HashMap<>();
 
@@ -152,7 +155,14 @@ final class ExampleExtractor {
     KeyTemplate keys =
         new KeyTemplate(StartupCalls.getResource(call.origin().service()).key(), true);
     return new ExampleSource.Example(
-        new ReaderSite(id, StartupCalls.STORE, keys, 1), id, id, call.position().startMicros());
+        new ReaderSite(
+            id,
+            StartupCalls.STORE,
+            keys,
+            (int) (call.position().startMicros() / STARTUP_RANK_MICROS)),
+        id,
+        id,
+        call.position().startMicros());
   }
 
   /** Whether an access is anything but a read that found no value. */

@@ -132,7 +132,7 @@ public final class SandboxHost {
       disabledCount = sharing.countDisabledServices();
       verdict = replayWithRelocation(candidate, replay);
     } while (verdict instanceof Verdict.Inconclusive
-        && sharing.countDisabledServices() > disabledCount);
+        && (sharing.countDisabledServices() > disabledCount || testbed.discardOutdatedProcesses()));
     LoggerFactory.getLogger(SandboxHost.class)
         .debug(
             "{} in {} ms with {} process starts: anomaly {} at {}",

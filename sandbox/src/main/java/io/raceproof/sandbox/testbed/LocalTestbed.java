@@ -79,6 +79,22 @@ public final class LocalTestbed implements Testbed {
     return startupReplies;
   }
 
+  /**
+   * Ends the processes of assigned services whose start-up calls have newer replies, and returns
+   * whether there were any.
+   */
+  public boolean discardOutdatedProcesses() {
+    List<String> outdated =
+        origins.stream()
+            .map(Origin::service)
+            .distinct()
+            .filter(startupReplies::refreshRecording)
+            .toList();
+    pool.listProcesses(process -> outdated.contains(process.getService()))
+        .forEach(ServiceProcess::kill);
+    return !outdated.isEmpty();
+  }
+
   public ProcessPool getProcessPool() {
     return pool;
   }

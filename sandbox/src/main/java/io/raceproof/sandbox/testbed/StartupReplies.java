@@ -53,6 +53,22 @@ public final class StartupReplies {
         .toList();
   }
 
+  /** Returns whether production has restarted a running service that started from a recording. */
+  boolean refreshRecording(String service) {
+    return !tracesByService.getOrDefault(service, List.of()).isEmpty() && fetchRecording(service);
+  }
+
+  /** Returns whether the recording has changed. */
+  private boolean fetchRecording(String service) {
+    try {
+      List<Trace> traces = source.findReaders(List.of(StartupCalls.getResource(service)));
+      return !traces.equals(tracesByService.put(service, traces));
+    } catch (SandboxException e) {
+      SandboxLog.printLine("host", e);
+      return false;
+    }
+  }
+
   /** Waits until the testbed's thread has fetched the recordings of the starting processes. */
   void awaitFetch() {
     CompletableFuture<Boolean> request = new CompletableFuture<>();
@@ -67,14 +83,8 @@ public final class StartupReplies {
       return false;
     }
     for (ServiceProcess process : starting) {
-      try {
-        if (fetchedProcesses.add(process)) {
-          tracesByService.put(
-              process.getService(),
-              source.findReaders(List.of(StartupCalls.getResource(process.getService()))));
-        }
-      } catch (SandboxException e) {
-        SandboxLog.printLine("host", e);
+      if (fetchedProcesses.add(process)) {
+        fetchRecording(process.getService());
       }
     }
     request.complete(true);
