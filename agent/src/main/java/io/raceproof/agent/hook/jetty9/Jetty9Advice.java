@@ -110,8 +110,14 @@ final class Jetty9Advice {
 
   @Before(type = CHANNEL, method = "onCompleted", optional = true)
   static void completeExchange(@This Object channel) {
-    ServerExchange exchange = EXCHANGES.remove(channel);
+    ServerExchange exchange = EXCHANGES.get(channel);
     if (exchange != null) {
+      if (!exchange.getRequestBody().isComplete()) {
+        // Parses the part of an ignored body that has arrived, without blocking.
+        invokeGetter(
+            requireProperty(requireProperty(channel, "getRequest"), "getHttpInput"), "available");
+      }
+      EXCHANGES.remove(channel);
       exchange.complete();
     }
   }
