@@ -7,6 +7,7 @@ import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
@@ -71,10 +72,13 @@ record Attribution(Comparison comparison, Violation violation) {
             spans.stream().flatMap(Span::streamSites).distinct().toList(),
             violation.kind().getFix() + describeLocks()),
         new Certificate(
+            comparison.getContext().declarations(),
             comparison.getContext().trial().seed(),
             comparison.streamSerialRuns().map(Observation::getRun).toList(),
             isReversal() ? List.of(getEdge().target().getActor(), getEdge().getActor()) : List.of(),
             comparison.getSuspect().getRun(),
+            List.of(),
+            comparison.getSuspect().getRepetition(),
             markSteps(),
             listDifferences(),
             counterfactual.get().getRun()));
@@ -225,7 +229,9 @@ record Attribution(Comparison comparison, Violation violation) {
               entry ->
                   differences.add(
                       new Certificate.Difference(
-                          Certificate.Difference.Kind.KEY, entry.key().key())));
+                          Certificate.Difference.Kind.KEY,
+                          entry.key().key(),
+                          findFieldName(cell))));
       Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())
           .forEach(
               run ->
@@ -235,7 +241,7 @@ record Attribution(Comparison comparison, Violation violation) {
                           call ->
                               differences.add(
                                   new Certificate.Difference(
-                                      Certificate.Difference.Kind.EFFECT, call.getAddress()))));
+                                      Certificate.Difference.Kind.EFFECT, call.getAddress(), ""))));
     }
     if (!Refusal.listEscaped(comparison).isEmpty()) {
       comparison
@@ -244,9 +250,21 @@ record Attribution(Comparison comparison, Violation violation) {
               actor ->
                   differences.add(
                       new Certificate.Difference(
-                          Certificate.Difference.Kind.RESPONSE, actor.toString())));
+                          Certificate.Difference.Kind.RESPONSE, actor.toString(), "")));
     }
     return List.copyOf(differences);
+  }
+
+  /** Returns the empty name if {@code cell} is a whole row, or if its name is noise. */
+  private String findFieldName(Cell cell) {
+    return comparison
+        .streamEntries(cell)
+        .flatMap(entry -> Leaf.listAll(entry.value()).stream())
+        .filter(
+            leaf -> leaf.field().equals(cell.resource().field()) && leaf.path().equals(cell.path()))
+        .map(Leaf::getName)
+        .findFirst()
+        .orElse("");
   }
 
   private String describeLocks() {

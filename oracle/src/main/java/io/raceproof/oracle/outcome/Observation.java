@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Observation {
   private final Subject subject;
   private final Run run;
+  private final Run repetition;
   private final List<StepAccess> accesses;
   private final List<OutsideCall> calls;
   private final Map<Cell, String> cells = new LinkedHashMap<>();
@@ -59,6 +60,7 @@ public final class Observation {
   Observation(Subject subject, Run run, Run repetition, Settings settings) {
     this.subject = subject;
     this.run = run;
+    this.repetition = repetition;
     accesses = StepAccess.listAll(run);
     calls = OutsideCall.listAll(run, settings.declarations);
     List<Item> items = listItems(run, settings);
@@ -95,6 +97,10 @@ public final class Observation {
 
   public Subject getSubject() {
     return subject;
+  }
+
+  public Run getRepetition() {
+    return repetition;
   }
 
   public Run getRun() {

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.StoreState;
 import java.util.List;
@@ -10,24 +11,45 @@ import java.util.Map;
  *
  * @param references every serial order that the suspect run was compared with, solo runs included
  * @param issueOrder the order in which the actors' operations were issued; empty if there is none
+ * @param repetitions further runs of the suspect schedule, with the same inputs
+ * @param perturbed the suspect schedule with other clocks, random values and sequence positions
  * @param marks the part of each blamed step, by its index in {@code suspect}
  * @param differences what {@code suspect} has or lacks, unlike the references
  * @param counterfactual the suspect schedule without the blamed edge
  */
 public record Certificate(
+    Declarations declarations,
     StoreState seed,
     List<Run> references,
     List<Integer> issueOrder,
     Run suspect,
+    List<Run> repetitions,
+    Run perturbed,
     Map<Integer, ScheduleStep.Mark> marks,
     List<Difference> differences,
     Run counterfactual) {
+  public Certificate withRepetitions(List<Run> runs) {
+    return new Certificate(
+        declarations,
+        seed,
+        references,
+        issueOrder,
+        suspect,
+        runs,
+        perturbed,
+        marks,
+        differences,
+        counterfactual);
+  }
+
   /**
    * A part of an outcome. Together, a certificate's differences match no reference.
    *
    * @param name a key, a call's method and {@code host:port/path}, or an actor's index
+   * @param field a key's field, column or member and the names inside its document, joined by dots;
+   *     empty for the whole
    */
-  public record Difference(Kind kind, String name) {
+  public record Difference(Kind kind, String name, String field) {
     public enum Kind {
       KEY,
       EFFECT,

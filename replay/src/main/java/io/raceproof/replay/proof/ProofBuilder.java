@@ -45,10 +45,16 @@ final class ProofBuilder {
   private final Judgment.Harmful harm;
   private final RunResult suspect;
 
-  /** {@code suspect} repeats the certificate's suspect run, with its state after each step. */
-  ProofBuilder(RunContext context, Judgment.Harmful harm, RunResult suspect) {
+  /**
+   * {@code suspect} repeats {@code first}, with its state after each step. One of them is the
+   * certificate's suspect run.
+   */
+  ProofBuilder(RunContext context, Judgment.Harmful harm, RunResult first, RunResult suspect) {
     this.context = context;
-    certificate = harm.certificate();
+    Run judged = harm.certificate().suspect();
+    certificate =
+        harm.certificate()
+            .withRepetitions(List.of(judged.equals(suspect.run()) ? first.run() : suspect.run()));
     this.harm = harm;
     this.suspect = suspect;
   }

@@ -79,7 +79,9 @@ final class SuspectJudge {
         && !belongsToAnotherSignature(harmful)) {
       TrialJudge.JudgedRun last = reproduction.reproduceHarm(trial, first, harmful.diagnosis());
       return Optional.of(
-          new ProofBuilder(context, (Judgment.Harmful) last.judgment(), last.result()).build());
+          new ProofBuilder(
+                  context, (Judgment.Harmful) last.judgment(), first.result(), last.result())
+              .build());
     }
     return Optional.empty();
   }
