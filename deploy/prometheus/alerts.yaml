@@ -32,6 +32,9 @@ groups:
         expr: max(raceproof_replay_oldest_waiting_seconds) > 240 or max(raceproof_replay_slots) == 0
         for: 5m
         annotations: {summary: Candidates are waiting for sandbox workers.}
+      - alert: RaceproofProofRejected
+        expr: max(increase(raceproof_rejected_proofs_total[1h])) > 0
+        annotations: {summary: The checker rejected a proof. This is a fault of Raceproof; see the inconclusive findings.}
       - alert: RaceproofConfigurationInvalid
         expr: raceproof_configuration_valid == 0
         for: 1m

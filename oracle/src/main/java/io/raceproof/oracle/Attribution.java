@@ -78,10 +78,10 @@ record Attribution(Comparison comparison, Violation violation) {
             isReversal() ? List.of(getEdge().target().getActor(), getEdge().getActor()) : List.of(),
             comparison.getSuspect().getRun(),
             List.of(),
-            comparison.getSuspect().getRepetition(),
             markSteps(),
             listDifferences(),
-            counterfactual.get().getRun()));
+            counterfactual.get().getRun(),
+            counterfactual.get().getRepetition()));
   }
 
   /** Delays the blamed span or, if the actor has read stale data before it, the whole actor. */
@@ -148,6 +148,7 @@ record Attribution(Comparison comparison, Violation violation) {
             : edge.source().overlaps(edge.target())
                     && isReplacement(edge.target())
                     && edge.source().isWrite()
+                    && (isReversal() || isUnseenBy(edge.source(), edge.target()))
                 ? ScheduleStep.Mark.LOST_WRITE
                 : ScheduleStep.Mark.NONE);
     marks.put(
@@ -169,16 +170,7 @@ record Attribution(Comparison comparison, Violation violation) {
                                 && write.index() > edge.source().index()
                                 && write.index() < harmful.index()
                                 && write.overlaps(harmful))
-                    .filter(
-                        write ->
-                            suspect
-                                .streamAccesses(harmful.getActor())
-                                .noneMatch(
-                                    read ->
-                                        read.getType().isRead()
-                                            && read.index() > write.index()
-                                            && read.index() < harmful.index()
-                                            && read.overlaps(write)))
+                    .filter(write -> isUnseenBy(write, harmful))
                     .forEach(lost -> marks.put(lost.index(), ScheduleStep.Mark.LOST_WRITE));
               }
             });
@@ -200,6 +192,18 @@ record Attribution(Comparison comparison, Violation violation) {
                 Stream.of(each.source().index(), each.target().index())
                     .forEach(index -> marks.putIfAbsent(index, ScheduleStep.Mark.NONE)));
     return marks;
+  }
+
+  private boolean isUnseenBy(StepAccess write, StepAccess overwrite) {
+    return comparison
+        .getSuspect()
+        .streamAccesses(overwrite.getActor())
+        .noneMatch(
+            read ->
+                read.getType().isRead()
+                    && read.index() > write.index()
+                    && read.index() < overwrite.index()
+                    && read.overlaps(write));
   }
 
   private List<String> listResources() {
@@ -229,7 +233,9 @@ record Attribution(Comparison comparison, Violation violation) {
               entry ->
                   differences.add(
                       new Certificate.Difference(
-                          Certificate.Difference.Kind.KEY,
+                          cell.path().equals(Leaf.TTL_PATH)
+                              ? Certificate.Difference.Kind.TTL
+                              : Certificate.Difference.Kind.KEY,
                           entry.key().key(),
                           findFieldName(cell))));
       Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())

@@ -226,6 +226,7 @@ components:
             waiting: *count
             running: *count
             completed: *count
+            rejected_proofs: *count
             deferred: {type: integer}
             shed: *count
             slots: *count

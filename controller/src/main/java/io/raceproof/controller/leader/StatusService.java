@@ -185,6 +185,7 @@ final class StatusService implements StatusSource {
         waiting.size() + sources.admission().countReservations(),
         jobs.size() - waiting.size(),
         state.getJobs().getCompletedCount(),
+        state.getJobs().getRejectedProofCount(),
         untested.getDeferredCount(),
         untested.getShedCount(),
         sources.nodes().countSlots(),

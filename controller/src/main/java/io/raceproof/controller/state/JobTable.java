@@ -22,6 +22,7 @@ public final class JobTable {
   private final SortedMap<String, List<Long>> jobIdsByGroup = new TreeMap<>();
   private long lastJobId;
   private long completedCount;
+  private long rejectedProofCount;
 
   /** Returns the jobs, oldest first. */
   public Collection<Job> listJobs() {
@@ -42,6 +43,14 @@ public final class JobTable {
 
   public Optional<Job> findJob(long jobId) {
     return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  public long getRejectedProofCount() {
+    return rejectedProofCount;
+  }
+
+  void countRejectedProof() {
+    rejectedProofCount++;
   }
 
   public long getCompletedCount() {

@@ -116,6 +116,10 @@ final class ReplayTransitions {
       return;
     }
     jobs.completeJob(job);
+    if (command.verdict() instanceof Verdict.Inconclusive doubt
+        && doubt.failedCondition() != null) {
+      jobs.countRejectedProof();
+    }
     if (job.priority() == Priority.RERUN) {
       completeRerun(reports.findReport(job.groupId()).orElseThrow(), command);
       return;

@@ -15,6 +15,7 @@ import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.ProofCondition;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -178,6 +179,19 @@ class FindingLifecycleTest {
     assertThat(leader.offerWitness(complete).accepted()).isTrue();
     leader.replayWitness(complete, createConfirmed("a"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void rejectedProofsOfCandidatesAndRerunsAreCounted() throws IOException {
+    Verdict rejection = new Verdict.Inconclusive("invalid seed", "", null, ProofCondition.SEED);
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    rerunOnBuild(2, rejection);
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+
+    leader.replayWitness(createAnomaly(2), rejection);
+    leader.replayWitness(createAnomaly(3), new Verdict.Inconclusive("undeclared call", ""));
+
+    assertThat(leader.getStatus().replayQueue().rejectedProofs()).isEqualTo(2);
   }
 
   @Test

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
  * @param element whether {@code value} is one element of a collection, whose order is ignored
  */
 public record Leaf(String field, String path, String value, boolean element) {
+  public static final String TTL_PATH = "time to live in ms";
+
   public static List<Leaf> listAll(StoredValue value) {
     List<Leaf> leaves = new ArrayList<>();
     for (StoredValue.Element element : value.elements()) {

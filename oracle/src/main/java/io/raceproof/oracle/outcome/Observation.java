@@ -266,7 +266,7 @@ public final class Observation {
     for (StoreState.Entry entry : run.finalState().entries()) {
       List<Leaf> leaves = new ArrayList<>(Leaf.listAll(entry.value()));
       if (settings.accumulatedTtlKeys.contains(entry.key())) {
-        leaves.add(new Leaf("", "time to live in ms", Long.toString(entry.ttlMillis()), false));
+        leaves.add(new Leaf("", Leaf.TTL_PATH, Long.toString(entry.ttlMillis()), false));
       }
       items.add(new Item(Cell.Kind.STATE, entry.key(), leaves));
     }

@@ -24,7 +24,10 @@ public final class BundleFile {
   public static final String EXTENSION = ".bundle";
   public static final int MAX_FILE_BYTES = 16 << 20;
   private static final byte[] MAGIC = "RPBUNDLE".getBytes(UTF_8);
-  private static final int VERSION = 1;
+
+  /** Version 1 has no certificate and no severity, and names stores by address. */
+  private static final int VERSION = 2;
+
   private static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
 
   private BundleFile() {}
@@ -64,9 +67,12 @@ public final class BundleFile {
       throw new FormatException("the size exceeds " + MAX_FILE_BYTES + " bytes");
     }
     int version = ByteBuffer.wrap(bytes).getInt(MAGIC.length);
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new FormatException(
-          "format version " + version + " is not supported; this release reads version " + VERSION);
+          "format version "
+              + version
+              + " is not supported; this release reads versions 1 to "
+              + VERSION);
     }
     Bundle bundle =
         CompressedJson.decodeValue(

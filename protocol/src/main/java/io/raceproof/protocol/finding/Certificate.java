@@ -12,10 +12,11 @@ import java.util.Map;
  * @param references every serial order that the suspect run was compared with, solo runs included
  * @param issueOrder the order in which the actors' operations were issued; empty if there is none
  * @param repetitions further runs of the suspect schedule, with the same inputs
- * @param perturbed the suspect schedule with other clocks, random values and sequence positions
  * @param marks the part of each blamed step, by its index in {@code suspect}
  * @param differences what {@code suspect} has or lacks, unlike the references
  * @param counterfactual the suspect schedule without the blamed edge
+ * @param perturbedCounterfactual that schedule with other clocks, random values and sequence
+ *     positions
  */
 public record Certificate(
     Declarations declarations,
@@ -24,10 +25,10 @@ public record Certificate(
     List<Integer> issueOrder,
     Run suspect,
     List<Run> repetitions,
-    Run perturbed,
     Map<Integer, ScheduleStep.Mark> marks,
     List<Difference> differences,
-    Run counterfactual) {
+    Run counterfactual,
+    Run perturbedCounterfactual) {
   public Certificate withRepetitions(List<Run> runs) {
     return new Certificate(
         declarations,
@@ -36,10 +37,10 @@ public record Certificate(
         issueOrder,
         suspect,
         runs,
-        perturbed,
         marks,
         differences,
-        counterfactual);
+        counterfactual,
+        perturbedCounterfactual);
   }
 
   /**
@@ -52,6 +53,8 @@ public record Certificate(
   public record Difference(Kind kind, String name, String field) {
     public enum Kind {
       KEY,
+      /** A key's time to live. */
+      TTL,
       EFFECT,
       RESPONSE
     }

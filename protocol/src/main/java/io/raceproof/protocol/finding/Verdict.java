@@ -61,9 +61,18 @@ public sealed interface Verdict {
    *
    * @param remedy the configuration line or action that would decide it
    * @param missingOperation what the recording lacks, if that is the reason
+   * @param failedCondition why the checker rejected a proof, if that is the reason
    */
-  record Inconclusive(String reason, String remedy, @Nullable OperationQuery missingOperation)
+  record Inconclusive(
+      String reason,
+      String remedy,
+      @Nullable OperationQuery missingOperation,
+      @Nullable ProofCondition failedCondition)
       implements Verdict {
+    public Inconclusive(String reason, String remedy, @Nullable OperationQuery missingOperation) {
+      this(reason, remedy, missingOperation, null);
+    }
+
     public Inconclusive(String reason, String remedy) {
       this(reason, remedy, null);
     }

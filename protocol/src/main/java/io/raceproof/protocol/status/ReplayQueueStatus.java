@@ -4,6 +4,7 @@ package io.raceproof.protocol.status;
  * The replay queue.
  *
  * @param waiting queued candidates, and accepted witnesses that collectors are assembling
+ * @param rejectedProofs completed replays whose proof the checker rejected; each is a product fault
  * @param deferred untested classes that wait on collectors for capacity in the queue
  * @param shed untested classes whose witnesses expired while the current leader deferred them
  */
@@ -11,6 +12,7 @@ public record ReplayQueueStatus(
     int waiting,
     int running,
     long completed,
+    long rejectedProofs,
     int deferred,
     long shed,
     int slots,

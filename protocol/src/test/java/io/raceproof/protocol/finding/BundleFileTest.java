@@ -66,7 +66,9 @@ class BundleFileTest {
   @Test
   void damagedFileGetsAnErrorThatNamesTheCause() {
     assertRejected(new byte[0], "header RPBUNDLE is missing");
-    assertRejected(flipBits(11), "format version 2 is not supported");
+    byte[] newer = storedBundle.clone();
+    newer[11] = 3;
+    assertRejected(newer, "format version 3 is not supported");
     assertRejected(flipBits(storedBundle.length / 2), "truncated or corrupt");
     assertRejected(Arrays.copyOf(storedBundle, storedBundle.length - 1), "truncated or corrupt");
     assertRejected(prependHeader(CompressedJson.encodeValue(Map.of())), "is missing");

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
@@ -11,18 +12,24 @@ import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
 final class SuspectJudge {
+  private static final int MAX_REJECTION_COUNT = 8;
+
   private final RunContext context;
   private final ReplayPlan plan;
   private final ReferenceRuns references;
   private final Reproduction reproduction;
   private final Exploration.Options options;
   private final Consumer<Verdict.Inconclusive> doubts;
+  private final List<ProofChecker.Rejection> rejections = new ArrayList<>();
   private @Nullable TrialJudge trial;
   private Verdict.@Nullable Benign benign;
 
@@ -45,9 +52,12 @@ final class SuspectJudge {
     reproduction.runProductionOrder();
   }
 
-  /** A search that found only benign anomalies refutes nothing. */
+  /** A search that found only benign anomalies or invalid proofs refutes nothing. */
   Verdict completeVerdict(Verdict searched) {
     Verdict verdict = searched instanceof Verdict.Refuted && benign != null ? benign : searched;
+    if (!(searched instanceof Verdict.Confirmed) && !rejections.isEmpty()) {
+      verdict = rejections.get(0).toVerdict();
+    }
     if (trial != null) {
       trial.logTrial(
           verdict instanceof Verdict.Confirmed confirmed
@@ -76,13 +86,31 @@ final class SuspectJudge {
         doubts.accept(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
       }
     } else if (judgment instanceof Judgment.Harmful harmful
+        && rejections.size() < MAX_REJECTION_COUNT
         && !belongsToAnotherSignature(harmful)) {
       TrialJudge.JudgedRun last = reproduction.reproduceHarm(trial, first, harmful.diagnosis());
-      return Optional.of(
+      return checkProof(
           new ProofBuilder(
                   context, (Judgment.Harmful) last.judgment(), first.result(), last.result())
               .build());
     }
+    return Optional.empty();
+  }
+
+  /** After a rejection the search goes on, because another schedule may give a valid proof. */
+  private Optional<Proof> checkProof(Proof proof) {
+    Optional<ProofChecker.Rejection> rejection =
+        ProofChecker.findRejection(plan.recording().listTraces(), proof);
+    if (rejection.isEmpty()) {
+      return Optional.of(proof);
+    }
+    rejections.add(rejection.get());
+    LoggerFactory.getLogger(SuspectJudge.class)
+        .warn(
+            "{} of {}: {}",
+            proof.diagnosis().harm(),
+            proof.listEndpoints(),
+            rejection.get().toVerdict().reason());
     return Optional.empty();
   }
 

@@ -98,6 +98,7 @@ final class Metrics {
         "Age of the oldest waiting job",
         queue.oldestWaitingSeconds());
     addCounter("replays", "Completed replays", queue.completed());
+    addCounter("rejected_proofs", "Proofs that the checker rejected", queue.rejectedProofs());
     addCounter("replay_shed", "Untested classes that expired while deferred", queue.shed());
     status.nodes().forEach(this::addNode);
   }

@@ -70,13 +70,21 @@ public final class StatusReport {
         "Replay queue",
         Table.of(
             List.of(
-                "waiting", "running", "completed", "deferred", "shed", "slots", "oldest waiting"),
+                "waiting",
+                "running",
+                "completed",
+                "rejected proofs",
+                "deferred",
+                "shed",
+                "slots",
+                "oldest waiting"),
             List.of(status.replayQueue()),
             queue ->
                 List.of(
                     queue.waiting(),
                     queue.running(),
                     queue.completed(),
+                    queue.rejectedProofs(),
                     queue.deferred(),
                     queue.shed(),
                     queue.slots(),

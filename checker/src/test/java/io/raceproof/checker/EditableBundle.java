@@ -1,0 +1,135 @@
+package io.raceproof.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.ProofCondition;
+import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoredValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A bundle that {@code bin/fleet verify --export-bundles} wrote, as JSON that a test mutates. */
+final class EditableBundle {
+  private final ObjectNode root;
+
+  EditableBundle(String name) {
+    try (InputStream input = EditableBundle.class.getResourceAsStream("/" + name + ".bundle")) {
+      root =
+          Json.decodeValue(
+              Json.encodeValue(BundleFile.decodeBundle(input.readAllBytes())), ObjectNode.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** {@code pointer} is relative to the certificate, unless it starts with a slash. */
+  ObjectNode getObject(String pointer) {
+    return (ObjectNode) getNode(pointer);
+  }
+
+  ArrayNode getArray(String pointer) {
+    return (ArrayNode) getNode(pointer);
+  }
+
+  private JsonNode getNode(String pointer) {
+    return root.requiredAt(pointer.startsWith("/") ? pointer : "/proof/certificate/" + pointer);
+  }
+
+  void setClaim(String name, Object value) {
+    getObject("/proof/certificate").set(name, Json.MAPPER.valueToTree(value));
+  }
+
+  Certificate getCertificate() {
+    return toBundle().proof().certificate();
+  }
+
+  Run getReference(Integer... order) {
+    return getCertificate().references().stream()
+        .filter(run -> run.actorOrder().equals(List.of(order)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Gives the reference of {@code order} the steps and final state of {@code source}. */
+  void replaceReference(Run source, Integer... order) {
+    Run replacement = new Run(List.of(order), source.steps(), source.finalState());
+    setClaim(
+        "references",
+        getCertificate().references().stream()
+            .map(run -> run.actorOrder().equals(List.of(order)) ? replacement : run)
+            .toList());
+  }
+
+  /** Exchanges two steps of the suspect run, with their marks. */
+  void swapSteps(int firstIndex, int secondIndex) {
+    Map<Integer, ScheduleStep.Mark> marks = new HashMap<>();
+    Map<Integer, Integer> newIndexes = Map.of(firstIndex, secondIndex, secondIndex, firstIndex);
+    getCertificate()
+        .marks()
+        .forEach((index, mark) -> marks.put(newIndexes.getOrDefault(index, index), mark));
+    ArrayNode steps = getArray("suspect/steps");
+    steps.set(firstIndex, steps.set(secondIndex, steps.get(firstIndex)));
+    setMarks(marks);
+  }
+
+  /** Sets the marks of both the certificate and the displayed schedule. */
+  void setMarks(Map<Integer, ScheduleStep.Mark> marks) {
+    setClaim("marks", marks);
+    List<RunStep> steps = getCertificate().suspect().steps();
+    ObjectNode template = getObject("/proof/schedule/0");
+    ArrayNode schedule = getArray("/proof/schedule").removeAll();
+    new TreeMap<>(marks)
+        .forEach(
+            (index, mark) ->
+                schedule.add(
+                    template
+                        .deepCopy()
+                        .put("step_key", steps.get(index).stepKey())
+                        .put("mark", Json.formatEnum(mark))));
+  }
+
+  /** Sets the string of the first difference's key in the store state at {@code pointer}. */
+  void setStoredString(String pointer, String value) {
+    String key = getCertificate().differences().get(0).name();
+    JsonNode entry =
+        getArray(pointer + "/entries")
+            .valueStream()
+            .filter(each -> each.at("/key/key").asText().equals(key))
+            .findFirst()
+            .orElseThrow();
+    ((ObjectNode) entry)
+        .set("value", Json.MAPPER.valueToTree(StoredValue.ofScalar(Bytes.ofUtf8(value))));
+  }
+
+  void assertAccepted() {
+    assertThat(ProofChecker.findRejection(toBundle())).isEmpty();
+  }
+
+  void assertRejected(ProofCondition expectedCondition, String expectedReason) {
+    assertThat(ProofChecker.findRejection(toBundle()).map(ProofChecker.Rejection::toVerdict))
+        .hasValueSatisfying(
+            verdict -> {
+              assertThat(verdict.reason()).contains(expectedReason);
+              assertThat(verdict.failedCondition()).isEqualTo(expectedCondition);
+            });
+  }
+
+  private Bundle toBundle() {
+    return Json.decodeValue(Json.encodeValue(root), Bundle.class);
+  }
+}
