@@ -6,9 +6,12 @@ import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
@@ -16,6 +19,7 @@ import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Exports reports, compares their traces with what the agents sent, and reruns them with {@code
@@ -107,14 +112,36 @@ public final class ReportRerunner {
   private int countMismatches(Candidate candidate) {
     int count = 0;
     for (EventId access : List.of(candidate.witness().first(), candidate.witness().second())) {
-      Set<Event> sent = clients.recorder().getSentEvents(access.traceId());
+      Set<Event> sent =
+          clients.recorder().getSentEvents(access.traceId()).stream()
+              .map(ReportRerunner::maskRequestWords)
+              .collect(Collectors.toSet());
       List<Event> stored =
           candidate.findTrace(access.traceId()).map(Trace::events).orElse(List.of());
       count +=
           sent.size()
               + stored.size()
-              - 2 * (int) stored.stream().distinct().filter(sent::contains).count();
+              - 2
+                  * (int)
+                      stored.stream()
+                          .map(ReportRerunner::maskRequestWords)
+                          .distinct()
+                          .filter(sent::contains)
+                          .count();
     }
     return count;
+  }
+
+  /** A bundle replaces the words of an HTTP request by tokens of the same length. */
+  private static Event maskRequestWords(Event event) {
+    Operation operation = event.operation();
+    if (operation.protocol() != Protocol.HTTP) {
+      return event;
+    }
+    String masked =
+        new String(operation.request().unwrap(), StandardCharsets.ISO_8859_1)
+            .replaceAll("\\p{Alnum}", "x");
+    return event.withOperation(
+        operation.withContent(Bytes.ofUtf8(masked), operation.response(), operation.seedHints()));
   }
 }
