@@ -5,6 +5,8 @@ import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.NodeStatus;
@@ -91,13 +93,27 @@ public final class ClusterObserver implements AutoCloseable {
       recorder.addStatusSample(History.StatusSample.of(Micros.readClock(), status));
       latestStatus = status;
       status.nodes().stream().filter(NodeStatus::leader).forEach(node -> leaderId = node.id());
-      recorder.addFindings(
-          List.of(
-              Json.decodeValue(sendRequest(url, "/api/v1/findings?state=all"), Finding[].class)));
+      recorder.addFindings(listFindings(url));
       return true;
     } catch (IOException unavailable) {
       return false;
     }
+  }
+
+  /** Lists each signature of an inconclusive finding, which the API's list groups by question. */
+  private List<Finding> listFindings(String url) throws IOException {
+    List<Finding> findings = new ArrayList<>();
+    for (Finding finding :
+        Json.decodeValue(sendRequest(url, "/api/v1/findings?state=all"), Finding[].class)) {
+      List<Finding> variants =
+          finding.state() == FindingState.INCONCLUSIVE
+              ? Json.decodeValue(
+                      sendRequest(url, "/api/v1/findings/" + finding.id()), FindingDetail.class)
+                  .variants()
+              : List.of();
+      findings.addAll(variants.isEmpty() ? List.of(finding) : variants);
+    }
+    return findings;
   }
 
   private String selectUrl() {
