@@ -7,6 +7,7 @@ import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.document.Resources;
@@ -59,14 +60,7 @@ final class NodeRoutes {
         },
         Permission.ADMINISTER);
     routes.get(
-        "/api/v1/services/{id}/startup-calls",
-        context ->
-            ApiServer.sendJson(
-                context,
-                backend
-                    .readers()
-                    .findReaders(List.of(StartupCalls.getResource(context.pathParam("id"))))),
-        Permission.ADMINISTER);
+        "/api/v1/services/{id}/startup-calls", this::sendStartupCalls, Permission.ADMINISTER);
     routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
     routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);
     routes.post(CollectorClient.PATH, this::sendOperations, Permission.PEER);
@@ -86,6 +80,18 @@ final class NodeRoutes {
                 context,
                 getExamples().readTraces(Json.decodeValue(context.bodyAsBytes(), Long.class))),
         Permission.PEER);
+  }
+
+  private void sendStartupCalls(Context context) throws IOException {
+    try {
+      ApiServer.sendJson(
+          context,
+          backend
+              .readers()
+              .findReaders(List.of(StartupCalls.getResource(context.pathParam("id")))));
+    } catch (SandboxException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   private ExampleSource getExamples() throws IOException {
