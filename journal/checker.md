@@ -47,3 +47,7 @@ Bundles came from `bin/fleet verify --flows BUGS --twin-copies 0 --seconds 15 --
 | Seed 1, Redis, PostgreSQL and corpus rows, before certificates had fields, repetitions and declarations | 69 of 88: 16 counterfactuals compared raw, 2 that needed a declaration, and the scheduler's fault |
 | Seed 2, Redis and PostgreSQL, first mask | 53 of 53 |
 | Seed 3, 14 flows with the gate on, first mask | 14 of 14 bugs reported |
+| The bundles of seeds 2 and 3, rerun with the final checker | 67 of 67, and no rejection on the way |
+| A bundle of 0.1.0, rerun | Reproduced on its build, and not on the fixed one |
+
+The two rejections that needed a declaration were of bundles checked with none. No bundle came from Kafka, RabbitMQ, MySQL or gRPC; the queues were Redis's.
