@@ -1,6 +1,7 @@
 package io.raceproof.agent.redact;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.token.CardNumbers;
 import io.raceproof.payload.token.Shapes;
 
 /** Recognizes the values that are no document and hold no shape, as most values are. */
@@ -32,12 +33,27 @@ final class InertValues {
       score += WEIGHTS[text[index] & 0xff];
     }
     if (score >= SCORE_LIMIT) {
-      return Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end);
+      return Shapes.matchUuid(text, start, end) == end
+          || Shapes.isDate(text, start, end)
+          || isHexadecimalId(text, start, end);
     } else if (score >= TextRedaction.MIN_SHAPE_DIGIT_COUNT
         && hasCapitalAfterDigit(text, start, end)) {
       return false;
     }
     return end - start < TextRedaction.MIN_BASE64_LENGTH || !hasLongWord(text, start, end);
+  }
+
+  /** Only a card number or an IBAN can consist of lower-case hexadecimal digits. */
+  private static boolean isHexadecimalId(byte[] text, int start, int end) {
+    int runLength = 0;
+    for (int index = start; index < end; index++) {
+      runLength = Ascii.isDigit(text[index]) ? runLength + 1 : 0;
+      if (runLength == CardNumbers.MIN_DIGIT_COUNT
+          || (runLength == 0 && (text[index] < 'a' || text[index] > 'f'))) {
+        return false;
+      }
+    }
+    return Shapes.matchIban(text, start, end) < 0;
   }
 
   private static boolean hasCapitalAfterDigit(byte[] text, int start, int end) {
