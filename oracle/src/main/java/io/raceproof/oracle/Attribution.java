@@ -149,6 +149,7 @@ record Attribution(Comparison comparison, Violation violation) {
                     && isReplacement(edge.target())
                     && edge.source().isWrite()
                     && (isReversal() || isUnseenBy(edge.source(), edge.target()))
+                    && (isReversal() || edge.source().getType() != AccessType.DELETE)
                 ? ScheduleStep.Mark.LOST_WRITE
                 : ScheduleStep.Mark.NONE);
     marks.put(

@@ -135,18 +135,24 @@ public final class HarmOracle {
 
   private Judgment judgeComparison(Comparison comparison) {
     List<String> healings = new ArrayList<>();
-    Optional<Judgment> harm =
-        findViolation(comparison, healings).map(violation -> judgeViolation(comparison, violation));
-    if (harm.filter(Judgment.Harmful.class::isInstance).isPresent()) {
-      return harm.orElseThrow();
+    Optional<Judgment> reversal =
+        compareWithIssueOrder(
+                comparison.getSuspect().getSubject(), context.observer()::observeMasked)
+            .flatMap(
+                ordered ->
+                    findReversal(ordered, healings)
+                        .map(violation -> judgeViolation(ordered, violation)));
+    if (reversal.isPresent()
+        && (comparison.matchesReference() || comparison.listFullRuns().size() == 1)) {
+      return reversal.get();
     }
-    return compareWithIssueOrder(
-            comparison.getSuspect().getSubject(), context.observer()::observeMasked)
-        .flatMap(
-            ordered ->
-                findReversal(ordered, healings)
-                    .map(violation -> judgeViolation(ordered, violation)))
-        .or(() -> harm)
+    // An outcome that no order at all explains is named by its cycle.
+    return Stream.concat(
+            findViolation(comparison, healings)
+                .map(violation -> judgeViolation(comparison, violation))
+                .stream(),
+            reversal.stream())
+        .min(Comparator.comparing(judgment -> !(judgment instanceof Judgment.Harmful)))
         .orElseGet(() -> judgeRemainder(comparison, healings));
   }
 

@@ -49,6 +49,21 @@ public final class Inputs {
             .collect(Collectors.toSet());
     ids.addAll(argumentWords);
     ids.addAll(collectVariableWords(context.trial().contested().key()));
+    // An id that is a word may also be a whole header, or a value that the run reads.
+    Set<String> wholeValues =
+        Stream.concat(
+                roots.stream().flatMap(Inputs::streamHeaderValues),
+                seed.streamCells()
+                    .filter(
+                        cell ->
+                            !cell.getKey().key().contains(Objects.toString(seed.getValue(cell))))
+                    .map(cell -> Objects.toString(seed.getValue(cell))))
+            .collect(Collectors.toSet());
+    suspect
+        .streamAccesses()
+        .flatMap(access -> Tokens.streamWords(KeyPattern.inferPattern(access.getKey().key())))
+        .filter(wholeValues::contains)
+        .forEach(ids::add);
     Set<String> headerWords =
         Tokens.collectWords(roots.stream().flatMap(Inputs::streamHeaderValues));
     suspect

@@ -130,7 +130,12 @@ public record Decisions(Comparison comparison) {
   private static boolean haveOtherAcceptance(Observation first, Observation second) {
     Behavior one = first.getBehavior(0);
     Behavior other = second.getBehavior(0);
-    return !one.actions().equals(other.actions())
+    boolean selectsTarget =
+        first.streamAlternativeWrites(second, 0).findAny().isPresent()
+            && second.streamAlternativeWrites(first, 0).findAny().isPresent();
+    return !selectsTarget
+        && (!one.actions().equals(other.actions())
+            || (one.hasOtherScriptResult(other) && !one.answer().isEmpty()))
         && (one.answer().isEmpty()
             ? !one.isJob()
             : one.hasOtherDecision(other) && other.hasOtherDecision(one));

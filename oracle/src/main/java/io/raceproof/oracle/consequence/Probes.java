@@ -176,6 +176,7 @@ public record Probes(Comparison comparison) {
         .laboratory()
         .findReaders(comparison.findConcreteKey(cell))
         .stream()
+        .filter(reader -> usesSimilarKey(reader, comparison.findConcreteKey(cell)))
         .filter(
             reader ->
                 reader
@@ -190,21 +191,43 @@ public record Probes(Comparison comparison) {
         .toList();
   }
 
+  /**
+   * Collectors cannot tell an id from a name when both are words, and so may return another key's
+   * readers.
+   */
+  private boolean usesSimilarKey(Reader reader, Resource key) {
+    List<String> names =
+        Tokens.streamWords(KeyPattern.inferPattern(key.key()))
+            .filter(word -> !comparison.getInputs().isId(word))
+            .limit(2)
+            .toList();
+    return reader.trace().events().stream()
+        .flatMap(event -> event.accesses().stream())
+        .map(access -> access.resource().withoutField())
+        .anyMatch(
+            other ->
+                comparison.getContext().haveSamePattern(other, key)
+                    || Tokens.collectWords(other.key()).containsAll(names));
+  }
+
   Optional<BoundProbe> bindReader(Reader reader, Cell cell) {
     Event root = reader.trace().findRootEntry().orElseThrow();
+    // A job may handle recent changes, or only those that have been waiting.
+    List<Duration> delays =
+        reader.period() == null
+            ? List.of(Duration.ZERO)
+            : List.of(comparison.getContext().declarations().maxStaleness(), reader.period());
     return Rebinding.listProposals(comparison, cell, reader.trace()).stream()
-        .map(
+        .flatMap(
             substitutions ->
-                new BoundProbe(
-                    new Probe(
-                        reader.trace().traceId(),
-                        substitutions,
-                        reader.period() == null
-                            ? Duration.ZERO
-                            : comparison.getContext().declarations().maxStaleness()),
-                    root,
-                    false,
-                    reader.period()))
+                delays.stream()
+                    .map(
+                        delay ->
+                            new BoundProbe(
+                                new Probe(reader.trace().traceId(), substitutions, delay),
+                                root,
+                                false,
+                                reader.period())))
         .filter(
             probe ->
                 runProbe(probe, Experiment.of(comparison.getSuspect().getSubject()))

@@ -27,11 +27,14 @@ public record DerivedWrites(Comparison comparison) {
   private static final int LATER_REQUEST_COUNT = 6;
 
   public Optional<Violation> findViolation() {
-    return findCells(this::isMissing).or(() -> findCells(this::isWrongForReader));
+    return comparison.listActors().stream().noneMatch(new DependencyGraph(comparison)::hasStaleRead)
+        ? Optional.empty()
+        : findCells(this::isMissing).or(() -> findCells(this::isWrongForReader));
   }
 
   public Optional<Violation> findDuplicateAllocation() {
     return findCells(this::isExclusiveValue)
+        .filter(violation -> !violation.edges().isEmpty())
         .map(
             violation ->
                 violation.withConsequence(
@@ -39,12 +42,11 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   private Optional<Violation> findCells(Predicate<Cell> condition) {
-    if (comparison.listActors().stream().noneMatch(new DependencyGraph(comparison)::hasStaleRead)
-        || comparison.listActors().stream()
-            .anyMatch(
-                actor ->
-                    comparison.getAcceptance(actor) != Acceptance.ACCEPTED
-                        || comparison.reactsToContention(actor))) {
+    if (comparison.listActors().stream()
+        .anyMatch(
+            actor ->
+                comparison.getAcceptance(actor) != Acceptance.ACCEPTED
+                    || comparison.reactsToContention(actor))) {
       return Optional.empty();
     }
     Predicate<Cell> candidate =
@@ -161,31 +163,32 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   /**
-   * An actor stores and returns the value that it gets only by going first, as the other does, and
-   * no later request gets that value.
+   * An actor stores and returns the same value as another, although they differ in a serial order,
+   * and no later request gets that value.
    */
   private boolean isExclusiveValue(Cell cell) {
     Observation suspect = comparison.getSuspect();
-    for (List<Integer> order : comparison.getContext().trial().listFullOrders()) {
-      Observation serial = comparison.getSerialRun(order);
-      int actor = order.get(order.size() - 1);
-      Behavior actual = suspect.getBehavior(actor);
-      for (String name : actual.listAnswerDifferences(serial.getBehavior(actor))) {
-        String value = actual.answer().getOrDefault(name, "");
-        Set<String> words = Tokens.collectWords(value);
-        words.removeAll(
-            Tokens.collectWords(serial.getBehavior(actor).answer().getOrDefault(name, "")));
-        if (!words.isEmpty()
-            && !actual.hasSafeMethod()
-            && !omitsWork(serial, actor)
-            && (cell.element() != null
-                || comparison.getSoloRun(order.get(0)).agreesOn(cell, comparison.getSeed()))
-            && value.equals(suspect.getBehavior(order.get(0)).answer().get(name))
-            && suspect.isWrittenBy(cell, actor)
-            && !suspect.agreesOn(cell, serial)
-            && suspect.collectWords(cell).containsAll(words)
-            && isNeverRepeated(serial, actor, name, value)) {
-          return true;
+    for (int actor : comparison.listActors()) {
+      for (Observation serial : comparison.listFullRuns()) {
+        int other = (actor + 1) % comparison.listActors().size();
+        Behavior actual = suspect.getBehavior(actor);
+        for (String name : actual.listAnswerDifferences(serial.getBehavior(actor))) {
+          String value = actual.answer().getOrDefault(name, "");
+          Set<String> words = Tokens.collectWords(value);
+          words.removeAll(
+              Tokens.collectWords(serial.getBehavior(actor).answer().getOrDefault(name, "")));
+          if (!words.isEmpty()
+              && !actual.hasSafeMethod()
+              && !omitsWork(serial, actor)
+              && (cell.element() != null
+                  || comparison.getSoloRun(other).agreesOn(cell, comparison.getSeed()))
+              && value.equals(suspect.getBehavior(other).answer().get(name))
+              && suspect.isWrittenBy(cell, actor)
+              && !suspect.agreesOn(cell, serial)
+              && suspect.collectWords(cell).containsAll(words)
+              && isNeverRepeated(serial, actor, name, value)) {
+            return true;
+          }
         }
       }
     }

@@ -17,8 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A serial run in which {@code actor} omits work that it does alone, because of what earlier actors
@@ -184,24 +183,14 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
    * refused.
    */
   private boolean selectsOtherTarget() {
-    Observation alone = comparison.getSoloRun(actor);
     return serial
-        .streamAccesses(actor)
-        .filter(StepAccess::isWrite)
+        .streamAlternativeWrites(comparison.getSoloRun(actor), actor)
         .anyMatch(
             write ->
-                before.streamAccesses().noneMatch(other -> other.isWrite() && other.overlaps(write))
-                    && alone
-                        .streamAccesses(actor)
-                        .filter(write::overlaps)
-                        .map(StepAccess::getType)
-                        .collect(Collectors.toSet())
-                        .equals(Set.of(AccessType.READ))
-                    && comparison
-                        .getSuspect()
-                        .streamAccesses()
-                        .noneMatch(
-                            other -> other.isWrite() && other.getKey().equals(write.getKey())));
+                write.isAddition()
+                    && Stream.of(before, comparison.getSuspect())
+                        .flatMap(Observation::streamAccesses)
+                        .noneMatch(other -> other.isWrite() && other.overlaps(write)));
   }
 
   private boolean isOmitted(StepAccess write) {

@@ -39,57 +39,61 @@ record SurplusWrites(DoubleWins win) {
                 comparison.getInputs().belongsToEntity(cell)
                     && comparison.getSuspect().streamWrites(cell).findAny().isPresent());
     Map<Cell, String> consequences = new LinkedHashMap<>();
-    for (Cell cell : candidates) {
-      findConsequence(cell).ifPresent(consequence -> consequences.put(cell, consequence));
-      List<Cell> cells = comparison.findEvidence(consequences::containsKey);
-      if (!cells.isEmpty()) {
-        return Optional.of(
-            win.createViolation(
-                cells,
-                Phrases.describeEnding(comparison, cells),
-                consequences.values().iterator().next()));
+    for (Observation serial : comparison.listFullRuns()) {
+      Optional<Map.Entry<Cell, String>> found =
+          comparison.listDifferences(serial).stream()
+              .filter(candidates::contains)
+              .flatMap(
+                  cell -> findConsequence(cell, serial).map(text -> Map.entry(cell, text)).stream())
+              .findFirst();
+      if (found.isEmpty()) {
+        return Optional.empty();
       }
+      consequences.put(found.get().getKey(), found.get().getValue());
     }
-    return Optional.empty();
+    return Optional.of(comparison.findEvidence(consequences::containsKey))
+        .filter(cells -> !cells.isEmpty())
+        .map(
+            cells ->
+                win.createViolation(
+                    cells,
+                    Phrases.describeEnding(comparison, cells),
+                    consequences.values().iterator().next()));
   }
 
-  private Optional<String> findConsequence(Cell cell) {
+  /** Describes why it matters that {@code cell} differs from its value in {@code serial}. */
+  private Optional<String> findConsequence(Cell cell, Observation serial) {
     Comparison comparison = win.comparison();
-    for (Observation serial : comparison.listFullRuns()) {
-      if (!comparison.listDifferences(serial).contains(cell)) {
-        continue;
-      }
-      Optional<Refusal> refusal =
-          win.refusals().stream().filter(each -> each.serial().equals(serial)).findFirst();
-      // In an order that refuses nobody, the last actor takes the other's work into account.
-      int actor = serial.getRun().actorOrder().get(serial.getRun().actorOrder().size() - 1);
-      if (!refusal
-          .map(each -> each.prevents(cell))
-          .orElseGet(
-              () ->
-                  comparison.getSuspect().isWrittenBy(cell, actor)
-                      && comparison.getSuspect().agreesOn(cell, comparison.getSoloRun(actor)))) {
-        continue;
-      }
-      boolean answered = win.isAnswered();
-      if (isReturned(cell, actor, serial)
-          && (answered || comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring))) {
-        return Optional.of("The surplus write is reported to a client.");
-      }
-      boolean told = answered || refusal.filter(Refusal::isDetached).isPresent();
-      if (told
-          && win.areCompeting()
-          && !Collections.disjoint(
-              comparison.getInputs().collectIds(cell.resource()),
-              comparison.getInputs().collectOwnWords(actor))) {
-        return Optional.of("Each request keeps what only one of them may get.");
-      }
-      if (new Probes(comparison).hasProbe(cell)
-          && (refusal.isEmpty() || isResult(cell, refusal.get(), told))) {
-        Optional<Site> observer = new Probes(comparison).findObserver(cell, serial);
-        if (observer.isPresent()) {
-          return Optional.of(Phrases.describeSite(observer.get()) + " returns the wrong value.");
-        }
+    Optional<Refusal> refusal =
+        win.refusals().stream().filter(each -> each.serial().equals(serial)).findFirst();
+    // In an order that refuses nobody, the last actor takes the other's work into account.
+    int actor = serial.getRun().actorOrder().get(serial.getRun().actorOrder().size() - 1);
+    if (!refusal
+        .map(each -> each.prevents(cell))
+        .orElseGet(
+            () ->
+                comparison.getSuspect().isWrittenBy(cell, actor)
+                    && comparison.getSuspect().agreesOn(cell, comparison.getSoloRun(actor)))) {
+      return Optional.empty();
+    }
+    boolean answered = win.isAnswered();
+    if (isReturned(cell, actor, serial)
+        && (answered || comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring))) {
+      return Optional.of("The surplus write is reported to a client.");
+    }
+    boolean told = answered || refusal.filter(Refusal::isDetached).isPresent();
+    if (told
+        && win.areCompeting()
+        && !Collections.disjoint(
+            comparison.getInputs().collectIds(cell.resource()),
+            comparison.getInputs().collectOwnWords(actor))) {
+      return Optional.of("Each request keeps what only one of them may get.");
+    }
+    if (new Probes(comparison).hasProbe(cell)
+        && (refusal.isEmpty() || isResult(cell, refusal.get(), told))) {
+      Optional<Site> observer = new Probes(comparison).findObserver(cell, serial);
+      if (observer.isPresent()) {
+        return Optional.of(Phrases.describeSite(observer.get()) + " returns the wrong value.");
       }
     }
     return Optional.empty();
@@ -107,7 +111,9 @@ record SurplusWrites(DoubleWins win) {
         comparison.listActors().stream()
             .filter(each -> comparison.getSoloRun(each).agreesOn(cell, suspect))
             .count();
-    if (comparison.getSoloBehavior(actor).hasSafeMethod() || agreeingSoloCount > 1) {
+    if (comparison.getSoloBehavior(actor).hasSafeMethod()
+        || agreeingSoloCount
+            > (cell.element() == null && win.listCheckedCells().contains(cell) ? 0 : 1)) {
       return false;
     }
     boolean ownRecord = cell.element() != null || agreeingSoloCount == 1;
@@ -137,6 +143,16 @@ record SurplusWrites(DoubleWins win) {
         observer.observeRaw(suspect.getSubject()).getBehavior(actor).answer();
     Observation rawSerial = observer.observeRaw(serial.getSubject());
     Set<String> ids = collectGeneratedIds(suspect, cell);
+    ids.retainAll(
+        Tokens.collectWords(
+            suspect
+                .streamWrites(cell)
+                .filter(write -> write.getActor() == actor)
+                .map(
+                    write ->
+                        write.getKey().key()
+                            + " "
+                            + write.step().event().operation().request().toUtf8())));
     Set<String> serialIds = collectGeneratedIds(serial, cell);
     Predicate<String> namesRecord =
         name -> {

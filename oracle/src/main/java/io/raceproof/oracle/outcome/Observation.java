@@ -3,6 +3,7 @@ package io.raceproof.oracle.outcome;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
@@ -179,6 +180,20 @@ public final class Observation {
   /** Streams the writes to the key of {@code cell}. */
   public Stream<StepAccess> streamWrites(Cell cell) {
     return streamAccesses(cell).filter(StepAccess::isWrite);
+  }
+
+  /** Streams the writes of {@code actor} to resources that it only reads in {@code other}. */
+  public Stream<StepAccess> streamAlternativeWrites(Observation other, int actor) {
+    return streamAccesses(actor)
+        .filter(
+            write ->
+                write.isWrite()
+                    && other
+                        .streamAccesses(actor)
+                        .filter(write::overlaps)
+                        .map(StepAccess::getType)
+                        .collect(Collectors.toSet())
+                        .equals(Set.of(AccessType.READ)));
   }
 
   public boolean isWrittenBy(Cell cell, int actor) {

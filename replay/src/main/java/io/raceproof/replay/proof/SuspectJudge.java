@@ -64,7 +64,7 @@ final class SuspectJudge {
               ? confirmed.proof().diagnosis().severity()
                   + " "
                   + confirmed.proof().diagnosis().harm()
-              : verdict.getClass().getSimpleName());
+              : verdict.getClass().getSimpleName() + " " + verdict.describeReason());
     }
     return verdict;
   }
