@@ -133,8 +133,8 @@ class WorkflowsTest {
     return startTrace(traceId)
         .setExchange("/shops/5/orders/" + orderId + "/pay?quantity=5", "paid")
         .addAccess(100 * traceId + 10, AccessType.READ, "order:" + orderId, 1)
-        .addAccess(100 * traceId + 15, AccessType.INCREMENT, "sales", 1)
-        .addAccess(100 * traceId + 20, AccessType.INCREMENT, "stock", 0);
+        .addAccess(100 * traceId + 15, AccessType.INCREMENT, "sales", traceId)
+        .addAccess(100 * traceId + 20, AccessType.INCREMENT, "stock", 3 - traceId);
   }
 
   private static TraceBuilder createPublisher(long traceId, String checkedKey) {
