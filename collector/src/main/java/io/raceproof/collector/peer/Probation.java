@@ -16,6 +16,9 @@ public final class Probation {
   private static final int MAX_PROBE_BYTES = 4 << 20;
   private static final int RATE_SMOOTHING_TICKS = 20;
 
+  /** A step to the full load would block the heartbeats of a collector on a slow link. */
+  private static final long RAMP_MICROS = 2_000_000;
+
   private final Peers peers;
   private final Map<Long, PeerMessage.LoadProbeReply> replies = new HashMap<>();
   private long lastWrittenBytes;
@@ -41,7 +44,10 @@ public final class Probation {
       if (reply == null || now - reply.sentMicros() > reply.maxDelayMicros()) {
         overdueCount++;
       } else {
-        byteCount = Math.min(MAX_PROBE_BYTES, reply.writtenBytesPerTick() / members.size());
+        byteCount =
+            Math.min(MAX_PROBE_BYTES, reply.writtenBytesPerTick() / members.size())
+                * Math.min(RAMP_MICROS, passedMicros)
+                / RAMP_MICROS;
       }
       peers.sendMessage(
           member, new PeerMessage.LoadProbe(now, Bytes.wrap(new byte[(int) byteCount])));

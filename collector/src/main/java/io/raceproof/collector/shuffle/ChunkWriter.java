@@ -51,6 +51,10 @@ final class ChunkWriter {
     accessCounts = new int[ids.size()];
   }
 
+  long getEpoch() {
+    return map.epoch();
+  }
+
   /** Returns the length of {@code entry}, scaled by the share of the partitions that need it. */
   long estimateCostBytes(LogEntry entry) {
     long movedCount =

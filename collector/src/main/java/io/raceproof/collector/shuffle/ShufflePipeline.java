@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ShufflePipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShufflePipeline.class);
   private static final int MAX_ROUND_COUNT = 16;
+  private static final int PREFETCH_ROUND_COUNT = 4;
 
   /** Encoding a round blocks the thread that acknowledges batches. */
   private static final long MAX_ROUND_BYTES = 2 << 20;
@@ -46,6 +47,7 @@ final class ShufflePipeline {
    * @param receiptItems the batches whose receipts it carries
    */
   private record Round(
+      long startMicros,
       List<ShuffleQueue.Item> accessItems,
       List<BatchReceipt> receipts,
       List<ShuffleQueue.Item> receiptItems,
@@ -94,6 +96,10 @@ final class ShufflePipeline {
 
   /** Starts again with {@code entries} and the batches that the previous epoch left unfinished. */
   void startEpoch(List<LogEntry> entries) {
+    // A departed collector's partitions have moved, so its confirmation would be void anyway.
+    rounds.values().stream()
+        .filter(round -> round.unconfirmed.keySet().stream().noneMatch(peers::isActive))
+        .forEach(this::markShuffled);
     queue.replayEntries(
         entries, streamUnfinished().flatMap(List::stream).toList(), scheduler.getMonotonicMicros());
     rounds.clear();
@@ -114,7 +120,8 @@ final class ShufflePipeline {
       sendRound();
     }
     backlogged = queue.peekFirst() != null;
-    queue.prefetchItems(roundBytes, writer::estimateCostBytes, this::sendRounds);
+    queue.prefetchItems(
+        PREFETCH_ROUND_COUNT * roundBytes, writer::estimateCostBytes, this::sendRounds);
   }
 
   void handleReply(Member sender, PeerMessage.ShuffleReply reply) {
@@ -170,7 +177,11 @@ final class ShufflePipeline {
     long roundId = roundIds.getAsLong();
     Round round =
         new Round(
-            new ArrayList<>(), new ArrayList<>(), List.copyOf(confirmedItems), new HashMap<>());
+            scheduler.getMonotonicMicros(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            List.copyOf(confirmedItems),
+            new HashMap<>());
     queue.drainItems(
         roundBytes, writer::estimateCostBytes, (item, batch) -> addToRound(round, item, batch));
     round.unconfirmed.putAll(writer.createRequests(roundId, confirmedReceipts));
@@ -180,7 +191,7 @@ final class ShufflePipeline {
       finishRound(round);
     } else {
       rounds.put(roundId, round);
-      sendUntilConfirmed(roundId);
+      sendUntilConfirmed(roundId, /* resend= */ false);
     }
   }
 
@@ -203,24 +214,32 @@ final class ShufflePipeline {
     }
   }
 
-  private void sendUntilConfirmed(long roundId) {
+  private void sendUntilConfirmed(long roundId, boolean resend) {
     Round round = rounds.get(roundId);
     if (round == null) {
       return;
     }
     for (Member member : peers.getMap().collectors()) {
       PeerMessage.ShuffleRequest request = round.unconfirmed.get(member.incarnation());
-      if (request != null) {
+      // A request is lost only if the peer has answered later ones. Otherwise it is still queued.
+      if (request != null
+          && !(resend
+              && peers.getMonitor().getDelayMicros(member.incarnation())
+                  >= scheduler.getMonotonicMicros() - round.startMicros)) {
         peers.sendMessage(member, request);
       }
     }
-    scheduler.scheduleTask(RESEND_MICROS, () -> sendUntilConfirmed(roundId));
+    scheduler.scheduleTask(RESEND_MICROS, () -> sendUntilConfirmed(roundId, /* resend= */ true));
+  }
+
+  private void markShuffled(Round round) {
+    round.accessItems.stream()
+        .filter(item -> item.readable)
+        .forEach(item -> item.entry.setShuffledEpoch(writer.getEpoch()));
   }
 
   private void finishRound(Round round) {
-    round.accessItems.stream()
-        .filter(item -> item.readable)
-        .forEach(item -> item.entry.setShuffledEpoch(peers.getEpoch()));
+    markShuffled(round);
     confirmedItems.addAll(round.accessItems);
     confirmedReceipts.addAll(round.receipts);
     pendingEventCount -=

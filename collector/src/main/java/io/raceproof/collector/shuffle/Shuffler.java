@@ -21,15 +21,11 @@ public final class Shuffler {
   /** The windows of this much processed time may still be awaited, so their receipts go first. */
   private static final long RECENT_MICROS = 3_000_000;
 
-  /** Bounds the work that a replay queues ahead of new batches on each collector. */
-  private static final int REPLAY_ROUND_COUNT = 4;
+  /** A round waits for the slowest collector, so the replay is bound by latency with fewer. */
+  private static final int REPLAY_ROUND_COUNT = 12;
 
-  /**
-   * The log is not deleted during a replay, so one that yielded without a limit might never end.
-   */
-  private static final long MAX_YIELD_MICROS = 12_000_000;
-
-  private static final int OVERDUE_ROUND_FACTOR = 4;
+  /** How long a replay lets the new batches catch up first. */
+  private static final long MAX_YIELD_MICROS = 2_000_000;
 
   private final BatchLog log;
   private final Peers peers;
@@ -111,17 +107,15 @@ public final class Shuffler {
     return live.getPendingEventCount();
   }
 
-  /** On a busy cluster the replay has half as many rounds in flight. */
   private void sendReplayRounds() {
     long now = scheduler.getMonotonicMicros();
     if (getReplayedMicros() == Long.MAX_VALUE) {
       replayIdleMicros = now;
     }
-    boolean overdue = now - replayIdleMicros > MAX_YIELD_MICROS;
-    boolean busy = peers.isAnyCollectorBusy();
-
-    replay.setMaxRoundCount(
-        REPLAY_ROUND_COUNT / (busy ? 2 : 1) * (overdue ? OVERDUE_ROUND_FACTOR : 1));
+    boolean yields =
+        now - replayIdleMicros < MAX_YIELD_MICROS
+            && (!peers.isEveryCollector(progress -> true) || peers.isAnyCollectorBusy());
+    replay.setMaxRoundCount(yields ? 1 : REPLAY_ROUND_COUNT);
     replay.sendRounds();
   }
 

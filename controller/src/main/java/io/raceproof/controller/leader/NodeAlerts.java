@@ -32,7 +32,7 @@ final class NodeAlerts {
         default -> {}
       }
     }
-    alerts.addAll(listIngestionAlerts(nodes));
+    addIngestionAlerts(nodes, alerts);
     for (NodeStatus node : nodes) {
       if ("none".equals(node.isolation())) {
         alerts.add(
@@ -44,7 +44,7 @@ final class NodeAlerts {
     return alerts;
   }
 
-  private static List<String> listIngestionAlerts(List<NodeStatus> nodes) {
+  private static void addIngestionAlerts(List<NodeStatus> nodes, List<String> alerts) {
     Map<String, List<String>> idsByRefusal = new TreeMap<>();
     boolean sampling = false;
     boolean failedMember = false;
@@ -63,7 +63,6 @@ final class NodeAlerts {
         }
       }
     }
-    List<String> alerts = new ArrayList<>();
     if (sampling) {
       alerts.add("The collectors are overloaded, and emitters are sampling.");
     }
@@ -72,12 +71,13 @@ final class NodeAlerts {
     }
     idsByRefusal.forEach(
         (reason, ids) -> alerts.add(formatSubject(ids) + " refusing batches: " + reason + "."));
-    if (alerts.isEmpty() && !failedMember && lagMillis > MAX_LAG_MILLIS) {
+    if (lagMillis > MAX_LAG_MILLIS) {
+      String cause = alerts.isEmpty() ? "" : alerts.remove(alerts.size() - 1) + " ";
       alerts.add(
-          "Analysis is %d s behind, so the event counts are not current."
-              .formatted(lagMillis / 1000));
+          cause
+              + "Analysis is %d s behind, so the event counts are not current."
+                  .formatted(lagMillis / 1000));
     }
-    return alerts;
   }
 
   private static String formatSubject(List<String> ids) {

@@ -1,0 +1,49 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.status.NodeStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeAlertsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "SLOW, Collector n0 is slow",
+    "DOWN, Node n0 is down",
+    "UP, 32 collectors are refusing"
+  })
+  void oneCauseMakesOneAlertAlthoughAllCollectorsRefuseAndLag(
+      NodeStatus.State firstState, String expectedStart) {
+    var ingestion =
+        new CollectorStatus.Ingestion(
+            1, 0, 0, 20_000, 0, 0, false, CollectorStatus.Ingestion.OVERLOAD_REASON);
+    List<NodeStatus> nodes =
+        IntStream.range(0, 32)
+            .mapToObj(
+                index ->
+                    new NodeStatus(
+                        "n" + index,
+                        Set.of(Role.COLLECTOR),
+                        1,
+                        "",
+                        "",
+                        index == 0 ? firstState : NodeStatus.State.UP,
+                        false,
+                        16,
+                        null,
+                        ingestion))
+            .toList();
+
+    assertThat(NodeAlerts.listAlerts(nodes))
+        .singleElement()
+        .asString()
+        .startsWith(expectedStart)
+        .contains("20 s behind");
+  }
+}
