@@ -57,3 +57,22 @@ With the whole cost charged for reading, it is only 23%. Curing that needs a lim
 
 Real processes acknowledged 93% at 10x, in one run with no violation. `OverloadTest` requires 80% on the 1 MiB/s disks, as before. Its
 bounds for the two new cases, 70% on slow disks and 55% on a saturated CPU, were set after measuring, and guard against regressions only.
+
+## Slices of 10 s, and races at a uniform 10x
+
+The goal that was called wrong above was reachable. Short slices were removed, and each row adds to the previous one unless noted. A seed passes
+if a race from after its first slice becomes a complete candidate within the minute.
+
+| Step | Seeds that pass at 10x | Acknowledged at 10x | At 3x on a saturated CPU |
+|---|---|---|---|
+| Slices of at least 10 s | 2 of 4 | 91 to 97% | 58 to 70%; 3 of 4 pass |
+| An overloaded emitter seals at each window's end | 5 of 8 | 91 to 96% | 52 to 70%; 8 of 8 pass |
+| Priority across collectors, tried again and removed again | 6 of 8 | 87 to 94% | 33 to 56%; 2 of 8 pass |
+| The pause lasts until overflowed emitters have room for 1.5 s | 10 of 10 | 89 to 95% | |
+
+The earlier guess was that the first window arrives too late. A trace of batch times showed that it was mostly dropped: the slice began while
+some emitter's buffer was still full of late batches. Waiting for empty buffers would take 100 s with large ones, against a recovery target of
+30 s. The required room follows the emitter's current rate, so the pause ends when the load does.
+
+With real processes (`bin/fault-test --scenario overload --seconds 90 --seed 505`), the recorded traffic shows the first second of all five
+slices sealed in time and without a gap by every emitter, at 92% of the disks' capacity.
