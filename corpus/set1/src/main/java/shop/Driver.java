@@ -1,0 +1,91 @@
+package shop;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Prints the schema, or drives and audits flows. Arguments: schema|drive, and comma-separated
+ * names.
+ */
+public final class Driver {
+  private record Audit(
+      String name,
+      Flow.Label label,
+      String description,
+      int trialCount,
+      int violationCount,
+      TreeSet<String> errors) {}
+
+  private static final int TRIAL_COUNT = 4;
+  private static final int MAX_TRIAL_COUNT = 12;
+  private final AtomicLong nextId = new AtomicLong(410_000);
+  private final Gateway gateway = new Gateway();
+  private final ExecutorService requestExecutor = Executors.newCachedThreadPool();
+
+  private Driver() {}
+
+  public static void main(String[] arguments) {
+    List<Flow> flows = Catalog.loadFlows();
+    List<String> knownNames = flows.stream().map(flow -> flow.name).toList();
+    List<String> names = arguments[1].isEmpty() ? knownNames : List.of(arguments[1].split(","));
+    if (!knownNames.containsAll(names)) {
+      System.err.println(
+          "--flows " + names + " has an unknown name; expected any of " + knownNames);
+      System.exit(2);
+    }
+    if (arguments[0].equals("schema")) {
+      flows.forEach(flow -> flow.tables.forEach(System.out::println));
+      return;
+    }
+    try {
+      System.out.println(
+          Http.JSON.toJson(
+              new Driver()
+                  .auditFlows(flows.stream().filter(flow -> names.contains(flow.name)).toList())));
+      System.exit(0);
+    } catch (Exception e) {
+      e.printStackTrace();
+      System.exit(1);
+    }
+  }
+
+  private List<Audit> auditFlows(List<Flow> flows) throws Exception {
+    gateway.startServer();
+    List<Callable<Audit>> tasks = new ArrayList<>();
+    // Flows with jobs take longest, so they start first.
+    for (Flow flow : flows) {
+      tasks.add(flow.jobs.isEmpty() ? tasks.size() : 0, () -> auditFlow(flow));
+    }
+    List<Audit> audits = new ArrayList<>();
+    for (var future : Executors.newFixedThreadPool(8).invokeAll(tasks)) {
+      audits.add(future.get());
+    }
+    return audits;
+  }
+
+  private Audit auditFlow(Flow flow) {
+    int violationCount = 0;
+    int trialCount = 0;
+    TreeSet<String> errors = new TreeSet<>();
+    while (trialCount
+        < (flow.label == Flow.Label.BUG && violationCount == 0 ? MAX_TRIAL_COUNT : TRIAL_COUNT)) {
+      trialCount++;
+      Trial trial = new Trial(flow, nextId.addAndGet(7), gateway);
+      try {
+        trial.runScript(requestExecutor);
+        if (!flow.invariant.holds(trial)) {
+          violationCount++;
+        }
+      } catch (Exception e) {
+        errors.add(e.toString());
+      }
+      errors.addAll(trial.getErrors());
+    }
+    return new Audit(flow.name, flow.label, flow.description, trialCount, violationCount, errors);
+  }
+}

@@ -1,0 +1,90 @@
+package shop;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.regex.Pattern;
+
+/** One execution of a flow's traffic script on a fresh entity, with its responses. */
+final class Trial extends Context {
+  private record Response(String operation, int status, String body) {}
+
+  private static final Pattern REQUEST = Pattern.compile("(\\w+)(?::(\\d+))?(?:\\+(\\d+))?");
+  private final List<Response> responses = new CopyOnWriteArrayList<>();
+  private final Gateway gateway;
+
+  Trial(Flow flow, long id, Gateway gateway) {
+    super(flow, new Input(id, "auditor", 0));
+    this.gateway = gateway;
+  }
+
+  /** Creates the entity, runs the script, waits for the jobs and calls every reader. */
+  void runScript(ExecutorService executor) throws Exception {
+    if (flow.endpoints.containsKey("create")) {
+      runRequest("create", 0);
+    }
+    for (String stage : flow.script.split(";")) {
+      List<Callable<Boolean>> requests = new ArrayList<>();
+      for (String request : stage.split("\\|")) {
+        int userIndex = requests.size();
+        requests.add(() -> runRequest(request.trim(), userIndex));
+      }
+      for (var future : executor.invokeAll(requests)) {
+        future.get();
+      }
+    }
+    if (!flow.jobs.isEmpty()) {
+      Thread.sleep(700);
+      for (int attempt = 0; attempt < 12 && !flow.invariant.holds(this); attempt++) {
+        Thread.sleep(200);
+      }
+    }
+    for (var entry : flow.endpoints.entrySet()) {
+      if (entry.getValue().method().equals("GET")) {
+        runRequest(entry.getKey(), 0);
+      }
+    }
+  }
+
+  private boolean runRequest(String request, int userIndex) throws Exception {
+    var match = REQUEST.matcher(request);
+    if (!match.matches()) {
+      throw new IllegalArgumentException("invalid request in script: " + request);
+    }
+    Thread.sleep(parseLong(match.group(3)));
+    var response =
+        sendRequest(
+            match.group(1),
+            new Input(
+                id, "u" + id + userIndex, match.group(2) == null ? 1 : parseLong(match.group(2))));
+    return responses.add(new Response(match.group(1), response.statusCode(), response.body()));
+  }
+
+  private List<String> getBodies(String operation) {
+    return responses.stream()
+        .filter(response -> response.operation().equals(operation) && response.status() == 200)
+        .map(Response::body)
+        .toList();
+  }
+
+  long countOk(String operation) {
+    return getBodies(operation).size();
+  }
+
+  long countDistinct(String operation) {
+    return getBodies(operation).stream().distinct().count();
+  }
+
+  long sumGateway(String endpoint) {
+    return gateway.sumAmounts(endpoint, id);
+  }
+
+  List<String> getErrors() {
+    return responses.stream()
+        .filter(response -> !List.of(200, 409, 429).contains(response.status()))
+        .map(Response::toString)
+        .toList();
+  }
+}
