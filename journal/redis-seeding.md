@@ -104,3 +104,9 @@ placeholders themselves and what differs in an unchanged repetition. This costs 
 
 Two samples cannot find `status == "pending"`. The worst case of that, a cell that one request overwrote before the other read it, is never
 tested, nor is a placeholder in a SQL filter.
+
+## Results
+
+In one run of the fleet's `token-lock` flows, the bug was confirmed and all five correct mutexes were refuted. The same run left `slots/watch`
+`inconclusive`: its transaction had failed in production, so nothing showed whether the counted set held the member that it would have added. `SCARD`, `ZCARD` and
+`HLEN` now get a pre-image, and the next run refuted it.

@@ -57,3 +57,6 @@ Blocking the caller until the node is connected would change an asynchronous ser
 `RedisTopologyIT` sends one pair of requests each to 9 bugs and 9 fixed twins: a replica, a failover, Sentinel and Cluster with
 Jedis, Lettuce and Redisson, and a moved slot. `SqlTopologyIT` has 3 and 3: a PostgreSQL standby, PgBouncer with an alias, and a MariaDB replica, all
 as an unprivileged user. All 12 bugs were confirmed and all 12 twins refuted. ProxySQL, Galera and a SQL failover were not run.
+
+Run once, outside the suite: a MySQL 9.6 primary and its replica gave one identity to both root and an unprivileged user, and one Redis and one PostgreSQL
+bundle of 0.1.0, whose identities are addresses, reproduced.
