@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,7 +68,7 @@ public final class BatchLog {
    * Opens the log and indexes every intact record. Those count as owned: their partners are
    * unknown.
    */
-  public BatchLog(Platform platform, long maxBytes) throws IOException {
+  public BatchLog(Platform platform, long maxBytes, long retentionMicros) throws IOException {
     this.disk = platform.disk();
     this.scheduler = platform.scheduler();
     this.writer = platform.createWorker("log");
@@ -77,11 +78,13 @@ public final class BatchLog {
       recoverSegment(segmentId);
     }
     if (segments.size() < nextSegmentId) {
-      deletedThroughMicros =
+      LongSummaryStatistics times =
           listEntries(entry -> true).stream()
               .mapToLong(LogEntry::getReceivedMicros)
-              .min()
-              .orElse(0);
+              .summaryStatistics();
+      // The oldest batch is recent if this collector stored none for a while.
+      deletedThroughMicros =
+          times.getCount() == 0 ? 0 : Math.min(times.getMin(), times.getMax() - retentionMicros);
     }
   }
 

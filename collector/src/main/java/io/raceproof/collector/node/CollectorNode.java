@@ -87,7 +87,7 @@ public final class CollectorNode {
     router = new RelayRouter(self, network, scheduler, this::dispatchMessage);
     peers = new Peers(self, router, scheduler);
     probation = new Probation(peers);
-    log = new BatchLog(platform, settings.maxLogBytes());
+    log = new BatchLog(platform, settings.maxLogBytes(), settings.getRetentionMicros());
     shuffler = new Shuffler(platform, settings, log, peers);
     replicator = new Replicator(platform, settings, log, peers, shuffler);
     shuffler.setUnreadableListener(replicator::reportUnreadable);

@@ -25,6 +25,25 @@ class RetentionTest {
   }
 
   @Test
+  void shortLogOfARestartedCollectorDoesNotMakeAMissingBatchLookDeleted() {
+    String drainedHost = cluster.collectors.get(0).host;
+    cluster.controller.setDraining(drainedHost, true);
+    cluster.queue.runFor(2 * SimulatedCluster.SETTINGS.getRetentionMicros());
+    cluster.controller.setDraining(drainedHost, false);
+    cluster.queue.runFor(5 * SECOND);
+    SimulatedEmitter unrelatedEmitter = cluster.emitters.get(0);
+    simulation.workload.excludedEmitter = unrelatedEmitter;
+    unrelatedEmitter.withheldSequence = unrelatedEmitter.nextSequence + 1;
+    simulation.workload.startRace();
+    cluster.queue.runFor(4 * SECOND);
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    cluster.queue.runFor(60 * SECOND);
+    cluster.collectors.forEach(SimulatedCollector::startProcess);
+    cluster.queue.runFor(20 * SECOND);
+    assertThat(cluster.history.candidates).isNotEmpty();
+  }
+
+  @Test
   void deferredWitnessOutlastsAControllerOutage() {
     cluster.controller.setAccepting(false);
     simulation.workload.startRace();
