@@ -21,6 +21,10 @@ they conflicted, six counters per request would give hundreds of runs. They now 
 read-modify-write takes 4 runs, serial orders included, and 7 between six counters. A harm that needs increments in a particular order
 *and* two preemptions is missed.
 
+Always running the serial orders had a cost. After a request enrolls an account, a job that production saw idle reads that account's keys,
+which the recording lacks, and the correct flow became `inconclusive`. If the first actor is a single command, such a read now counts
+only once the search finds a run that is not serial.
+
 ## Locks that no command shows
 
 Random programs with branches were compared with exhaustive enumeration. Without locks the search missed nothing in 50,000 programs of

@@ -51,6 +51,14 @@ public record ReplayPlan(
                     && types.stream().anyMatch(AccessType::isWrite));
   }
 
+  /** Whether an actor wrote the contested key in production. */
+  public boolean writesContestedKey() {
+    return eventsByActor.stream()
+        .flatMap(List::stream)
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(access -> access.type().isWrite() && access.resource().overlaps(contested));
+  }
+
   public List<Integer> listActors() {
     return IntStream.range(0, actors.size()).boxed().toList();
   }

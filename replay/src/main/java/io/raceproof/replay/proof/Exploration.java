@@ -39,6 +39,12 @@ final class Exploration {
   private final List<RunStep> suspectSteps = new ArrayList<>();
   private Verdict.@Nullable Inconclusive firstDoubt;
 
+  /**
+   * An unknown value that one actor reads only after the other's single command. Nothing can
+   * interleave with what follows it, so it matters only if its run is needed as a reference.
+   */
+  private Verdict.@Nullable Inconclusive serialDoubt;
+
   Exploration(RunContext context, Options options) throws IOException {
     this.context = context;
 
@@ -97,7 +103,7 @@ final class Exploration {
       }
     }
     findRejectedRequest().ifPresent(this::addDoubt);
-    if (!attemptsWrite()) {
+    if (plan.writesContestedKey() && !attemptsWrite()) {
       addDoubt(
           new Verdict.Inconclusive(
               "In the sandbox, neither request writes " + plan.contested().key(), SETTINGS_REMEDY));
@@ -120,11 +126,7 @@ final class Exploration {
   private ScheduleSearch startSearch(List<List<Integer>> orders) {
     ScheduleSearch search = new ScheduleSearch(plan, context.counterparts());
     boolean orderMatters =
-        plan.actors().size() == 2
-            && (!context.outsideOrder().isEmpty()
-                || !plan.issueOrder().isEmpty()
-                || InvariantEvaluator.constrainsWriteOrder(
-                    plan.declarations(), references.streamSteps().map(RunStep::event).toList()));
+        plan.actors().size() == 2 && (!context.outsideOrder().isEmpty() || canSerialOrderHarm());
     orders.stream()
         .filter(order -> order.size() == plan.actors().size())
         .forEach(
@@ -140,6 +142,12 @@ final class Exploration {
       RunResult suspect = runner.execute(schedule);
       search.addResult(schedule, suspect);
       suspectSteps.addAll(suspect.operations());
+      if (serialDoubt != null) {
+        if (!suspect.isSerialPair()) {
+          addDoubt(serialDoubt);
+        }
+        return Optional.empty();
+      }
       return suspect.feasible() ? judge.proveHarm(schedule, suspect) : Optional.empty();
     } catch (SandboxException e) {
       addDoubt(e.toVerdict());
@@ -208,9 +216,24 @@ final class Exploration {
 
   private void runReference(List<Integer> order) throws IOException {
     RunResult result = references.addRun(order);
-    if (result.doubt() != null) {
+    if (result.doubt() == null) {
+      return;
+    }
+    if (order.size() == 2
+        && plan.actors().size() == 2
+        && result.doubt().missingOperation() != null
+        && result.isAtomic(order.get(0))
+        && !canSerialOrderHarm()) {
+      serialDoubt = result.doubt();
+    } else {
       addDoubt(result.doubt());
     }
+  }
+
+  private boolean canSerialOrderHarm() {
+    return !plan.issueOrder().isEmpty()
+        || InvariantEvaluator.constrainsWriteOrder(
+            plan.declarations(), references.streamSteps().map(RunStep::event).toList());
   }
 
   private void addDoubt(Verdict.Inconclusive doubt) {

@@ -99,6 +99,13 @@ final class Interleaving {
     return operationsByActor.get(actor);
   }
 
+  /** Whether some actor can run to its end before any other starts. */
+  boolean hasIndependentActor() {
+    return IntStream.range(0, actorCount)
+        .anyMatch(
+            actor -> allowsPrefix(Collections.nCopies(listOperations(actor).size(), actor), false));
+  }
+
   boolean hasConflict(Node operation) {
     return operationsByActor.stream().flatMap(List::stream).anyMatch(operation::conflictsWith);
   }

@@ -1,10 +1,12 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,4 +25,26 @@ public record RunResult(
     List<StoreState> statesAfterSteps,
     Verdict.@Nullable Inconclusive doubt,
     boolean blocked,
-    boolean feasible) {}
+    boolean feasible) {
+  /** Whether this run of two actors is equivalent to a serial order. */
+  public boolean isSerialPair() {
+    return new Interleaving(Footprint.listAll(this), 2, Set.of()).hasIndependentActor();
+  }
+
+  /**
+   * Whether {@code actor} has at most one command that does more than add to a counter or a log.
+   */
+  public boolean isAtomic(int actor) {
+    return operations.stream()
+            .filter(step -> step.actorIndex() == actor)
+            .filter(
+                step ->
+                    step.event().accesses().stream()
+                        .anyMatch(
+                            access ->
+                                access.type() != AccessType.APPEND
+                                    && access.type() != AccessType.INCREMENT))
+            .count()
+        <= 1;
+  }
+}

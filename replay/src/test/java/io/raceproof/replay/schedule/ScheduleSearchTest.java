@@ -94,6 +94,20 @@ class ScheduleSearchTest {
                 List.of(0, 1)));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"READ x, WRITE z; true", "READ x, WRITE x; false"})
+  void recognizesRunsThatEqualASerialOrder(String preempted, boolean expectedSerial) {
+    RunResult result =
+        ModelProgram.parse(preempted, "ADD y, WRITE x")
+            .executeSchedule(OperationOrder.createSchedule(List.of(0, 1), 2))
+            .result();
+
+    assertThat(result.isSerialPair()).isEqualTo(expectedSerial);
+    assertThat(List.of(result.isAtomic(0), result.isAtomic(1))).containsExactly(false, true);
+  }
+
   @Test
   void listsOrdersOfEverySubset() {
     assertThat(ScheduleSearch.listOrders(List.of(0, 1, 2)))
