@@ -27,4 +27,5 @@ Boot 3.5.6 with Eureka and a configuration server; production ran one service un
 On the first try the double charge (`POST {}`, loser 500) was `high`, its twin `refuted`, and the bundle reproduced with cluster and registry stopped.
 
 With the caller started 20 s before its callee, the recorded registry lacked the callee. Both flows were `inconclusive`, with advice that blames `env` or credentials. A restart of
-the caller replayed them without new traffic. Recording the registry's later deltas would remove that step.
+the caller replayed them without new traffic. At first that took 15 process starts and 106 s for the twin: warm processes had the old
+registry and fresh ones the new, which looked like leaked state. Outdated processes now end before a job. Recording the registry's later deltas would remove that step.

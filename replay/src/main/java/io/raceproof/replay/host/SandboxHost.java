@@ -26,6 +26,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -127,12 +128,16 @@ public final class SandboxHost {
     ClassSharing sharing = testbed.getProcessPool().getClassSharing();
     Verdict verdict;
     int disabledCount;
+    Set<String> services = candidate.getBuildDigests().keySet();
+    // An outdated warm process would differ from a fresh one, which looks like leaked state.
+    testbed.discardOutdatedProcesses(services);
     // A service that fails loses its class archive, which may be what crashed its JVM.
     do {
       disabledCount = sharing.countDisabledServices();
       verdict = replayWithRelocation(candidate, replay);
     } while (verdict instanceof Verdict.Inconclusive
-        && (sharing.countDisabledServices() > disabledCount || testbed.discardOutdatedProcesses()));
+        && (sharing.countDisabledServices() > disabledCount
+            || testbed.discardOutdatedProcesses(services)));
     LoggerFactory.getLogger(SandboxHost.class)
         .debug(
             "{} in {} ms with {} process starts: anomaly {} at {}",

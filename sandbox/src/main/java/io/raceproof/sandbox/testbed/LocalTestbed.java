@@ -80,16 +80,11 @@ public final class LocalTestbed implements Testbed {
   }
 
   /**
-   * Ends the processes of assigned services whose start-up calls have newer replies, and returns
+   * Ends the processes of {@code services} whose start-up calls have newer replies, and returns
    * whether there were any.
    */
-  public boolean discardOutdatedProcesses() {
-    List<String> outdated =
-        origins.stream()
-            .map(Origin::service)
-            .distinct()
-            .filter(startupReplies::refreshRecording)
-            .toList();
+  public boolean discardOutdatedProcesses(Set<String> services) {
+    List<String> outdated = services.stream().filter(startupReplies::refreshRecording).toList();
     pool.listProcesses(process -> outdated.contains(process.getService()))
         .forEach(ServiceProcess::kill);
     return !outdated.isEmpty();
