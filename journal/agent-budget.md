@@ -51,3 +51,8 @@ heap is full; a unit test throws errors into the emitter's thread.
 
 A process accepts a context once, and only within 60 s. This also separates a proxy's retries. A digest of the method and path in
 the context would not help, since a copy goes to the same path. One fresh copy sent to two processes still gives two equal labels.
+
+## Result
+
+All 56 cases pass. The agent of 0.1.0 fails 43 of them in the quick form: 31 with another result, a hang or no recovery, and 12 by
+its heap alone, several of those through what an earlier case had leaked.

@@ -160,3 +160,22 @@ threads, the added CPU fell from 199, 200 and 188 µs to 78, 95 and 70 µs, besi
 That is worse than the 75, 71 and 45 µs of 19727e2 above. OpenTelemetry's mean also rose between the two sets, by 10 µs against
 our 17. Whether the rest is noise or a later change to the hooks is unknown. The emitter's threads stayed at 41 µs, so the row
 marked "Later" showed no gain.
+
+## After the budget and redaction by shape
+
+The benchmark now sums threads' nanoseconds instead of the process's 10 ms ticks, leaves out JIT threads, and sends a session cookie.
+It still has no TLS and no instrumented callee. Added µs per request, three runs each:
+
+| Agent | Small bodies | 20 KB | OpenTelemetry in the same runs |
+|---|---|---|---|
+| 0.1.0 | 90, 86, 93 | 539, 485, 501 | 63 to 74; 33 to 68 |
+| Budget, new redaction, no thread hand-off, a repeated document scanned once (alternating with the row above) | 120, 125, 135 | 1,700, 1,595, 1,532 | 73 to 75; 71 to 74 |
+| Hexadecimal ids skip the rules (later, with 40 s of warm-up instead of 60) | 111, 99, 94 | 1,104, 1,143, 1,343 | 65 to 92; 141 to 346 |
+
+The agent became slower. In two 20 KB runs of the second row, 2.4% and 0.4% of the events were missing, probably dropped during the
+unthrottled warm-up; the third row lost none. The emitter's thread took 40 µs before and about 80 after, so the service's threads did
+not pay for the budget. The hand-off and the repeated documents were not measured by themselves.
+
+On 20 KB, redaction was 87% of the emitter thread's Java samples, and half of that went to 16-digit hexadecimal ids. Skipping those
+cut one 521-byte cart from 5.9 to 2.4 µs in a loop. Flat per-request state and flat encoding were not built: on small bodies no
+method has over 3% of the agent's samples, so only that redesign can reach the target.

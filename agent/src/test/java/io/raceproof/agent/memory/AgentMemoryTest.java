@@ -22,7 +22,8 @@ class AgentMemoryTest {
   @BeforeEach
   void installBudget() {
     AgentMemory.releaseAll();
-    collectGarbage();
+    // Accounts of earlier tests in this JVM were charged to another budget.
+    AgentMemory.BALANCES.forEach(balance -> balance.releaseBytes(Long.MAX_VALUE));
     AgentMemory.setBudget(budget);
   }
 
