@@ -157,14 +157,17 @@ final class RedisCases {
         filler[index] = filler[0];
       }
     }
-    for (int index = 0; index < 10; index++) {
-      try {
-        redis.set(KEY, value);
-      } catch (OutOfMemoryError expected) {
-        // The case is about what follows the full heap.
+    try {
+      for (int index = 0; index < 10; index++) {
+        try {
+          redis.set(KEY, value);
+        } catch (OutOfMemoryError expected) {
+          // The case is about what follows the full heap.
+        }
+        Thread.sleep(100);
       }
-      Thread.sleep(100);
+    } finally {
+      Reference.reachabilityFence(filler);
     }
-    Reference.reachabilityFence(filler);
   }
 }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.emitter.MemoryBudget;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +15,7 @@ class AgentMemoryTest {
   private static final int CAPACITY_BYTES = 8 << 20;
 
   private final MemoryBudget budget = new MemoryBudget(CAPACITY_BYTES);
+  private final MemoryAccount live = new MemoryAccount();
   private final List<String> discarded = new ArrayList<>();
   private final AttachmentTable<String> table = new AttachmentTable<>(discarded::add);
 
@@ -47,7 +47,7 @@ class AgentMemoryTest {
 
   @Test
   void abandonedAccountsOwnersAndKeysReturnTheirBytes() {
-    MemoryAccount live = new MemoryAccount();
+
     new MemoryAccount().tryReserveBytes(1000);
     live.tryReserveFor(new Object(), 1000);
     live.tryReserveFor(this, 7);
@@ -61,7 +61,6 @@ class AgentMemoryTest {
               return budget.getUsedBytes() == 7;
             });
     assertThat(discarded).containsExactly("task");
-    Reference.reachabilityFence(live);
   }
 
   @Test

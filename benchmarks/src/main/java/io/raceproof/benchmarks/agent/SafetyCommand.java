@@ -150,7 +150,7 @@ public final class SafetyCommand implements Callable<Integer> {
       Measurement measured = full.get(index);
       if (!measured.result().equals(bare.result()) || bare.result().startsWith("FAILED")) {
         failures.add(
-            Mode.values()[index]
+            variants.get(index).getMode()
                 + " returned "
                 + measured.result()
                 + ", and BARE "

@@ -71,6 +71,10 @@ final class SafetyVariant implements AutoCloseable {
     service = new ServerProcess(this::buildCommand);
   }
 
+  Mode getMode() {
+    return mode;
+  }
+
   /** A service that stops answering or recording gives a failed result, and is replaced. */
   Measurement runCase(Case workload, int size) throws IOException, InterruptedException {
     try {
