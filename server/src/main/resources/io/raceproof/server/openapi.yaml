@@ -9,12 +9,13 @@ security: [{token: []}]
 paths:
   /api/v1/findings:
     get:
-      summary: List findings, oldest first
+      summary: List findings, by descending severity and then newest first
       parameters:
         - {name: state, in: query, description: A finding state or all, schema: {type: string, default: confirmed}}
         - {name: harm, in: query, schema: {$ref: "#/components/schemas/Harm"}}
         - {name: severity, in: query, schema: {enum: [high, low]}}
-        - {name: service, in: query, schema: {type: string}}
+        - {name: kind, in: query, description: Separates suppressed reports from suppressed candidates, schema: {enum: [report, candidate]}}
+        - {name: service, in: query, description: "A name, or a part of one", schema: {type: string}}
         - {name: text, in: query, description: "Part of the id, summary, a key or an owner", schema: {type: string}}
         - &format {name: format, in: query, schema: {enum: [json, text], default: json}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
@@ -235,3 +236,18 @@ components:
         hot_keys: *objects
         unwatched: *objects
         alerts: *strings
+        services:
+          type: array
+          items:
+            type: object
+            properties:
+              service: {type: string}
+              instance_count: *count
+              problems:
+                type: array
+                description: Empty if the service is watched
+                items:
+                  type: object
+                  properties:
+                    cause: {enum: [no_agent, kill_switch, silent, no_events, no_catalog_entry, sampling, dropping, agent_error]}
+                    instance_count: *count

@@ -23,7 +23,11 @@
       ? `After step ${index + 1} of ${rows.length}:`
       : `${rows.length} steps`;
     document.getElementById('step-store').textContent = isStepping ? rows[index].dataset.store : '';
-    rows[index]?.scrollIntoView({block: 'nearest'});
+    if (isStepping) {
+      const operation = rows[index].querySelector('.operation');
+      operation.style.scrollMarginTop = `${nextButton.parentElement.offsetHeight}px`;
+      operation.scrollIntoView({block: 'nearest', inline: 'nearest'});
+    }
   }
 
   previousButton.addEventListener('click', () => showStep(currentIndex - 1));

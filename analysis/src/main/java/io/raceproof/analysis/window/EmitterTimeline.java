@@ -207,7 +207,8 @@ final class EmitterTimeline {
         latest.header().ledger(),
         analyzedCount,
         missingRanges,
-        List.copyOf(unwatched.values()));
+        List.copyOf(unwatched.values()),
+        latest.header().gaps().stream().map(Gap::cause).distinct().toList());
   }
 
   /** A gap that names no patterns affects what the emitter's silence would. */
@@ -321,11 +322,12 @@ final class EmitterTimeline {
   private MissingEvidence createEvidence(
       Cause cause, long firstSequence, long lastSequence, String predicate) {
     Origin origin = rosterEntry == null ? null : rosterEntry.registration().origin();
-    String subject =
-        origin == null
-            ? "an unregistered emitter"
-            : origin.service() + " (" + origin.instanceId() + ")";
+
     return new MissingEvidence(
-        cause, emitterId, firstSequence, lastSequence, subject + " " + predicate);
+        cause,
+        emitterId,
+        firstSequence,
+        lastSequence,
+        MissingEvidence.formatSubject(origin) + predicate);
   }
 }

@@ -1,7 +1,6 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
@@ -12,7 +11,6 @@ import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,7 @@ import java.util.stream.Stream;
  */
 final class CoverageTracker {
   private static final int RECENT_SECOND_COUNT = 120;
-  private static final int MAX_SHOWN_DEFECTS = 100;
+
   private static final int MAX_EMITTERS_PER_COMMAND = 15_000;
 
   private final StateAccess access;
@@ -103,6 +101,10 @@ final class CoverageTracker {
         .reduce(EmitterProgress::mergeWith);
   }
 
+  List<EmitterProgress> listProgress() {
+    return List.copyOf(progressByEmitter.values());
+  }
+
   List<WindowDefect> listDefects(ControllerState state) {
     return listStatuses(state).stream().flatMap(status -> status.defects().stream()).toList();
   }
@@ -126,11 +128,7 @@ final class CoverageTracker {
         counts.values().stream().mapToLong(StateCommand.WindowCounts::complete).sum(),
         counts.values().stream().mapToLong(StateCommand.WindowCounts::incomplete).sum(),
         seconds,
-        listDefects(state).stream()
-            .sorted(Comparator.comparingLong(WindowDefect::endMicros).reversed())
-            .limit(MAX_SHOWN_DEFECTS)
-            .map(defect -> describeDefect(state, defect))
-            .toList());
+        DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), access.getTime()));
   }
 
   void saveCounts() throws IOException {
@@ -179,7 +177,8 @@ final class CoverageTracker {
                     progress.ledger(),
                     progress.analyzedEvents(),
                     progress.missingRanges(),
-                    List.of()))
+                    List.of(),
+                    progress.gapCauses()))
         .toList();
   }
 
@@ -196,17 +195,5 @@ final class CoverageTracker {
                                 status.windows().incomplete()))
                     .stream())
         .toList();
-  }
-
-  private static WindowStatus.Defect describeDefect(ControllerState state, WindowDefect defect) {
-    return new WindowStatus.Defect(
-        state
-            .getRoster()
-            .findEntry(defect.evidence().emitterId())
-            .map(entry -> entry.registration().origin().service())
-            .orElse(""),
-        MissingEvidenceText.describeEvidence(state.getRoster(), defect.evidence()),
-        EpochMicros.toInstant(Math.max(0, defect.startMicros())),
-        defect.endMicros() == Long.MAX_VALUE ? null : EpochMicros.toInstant(defect.endMicros()));
   }
 }

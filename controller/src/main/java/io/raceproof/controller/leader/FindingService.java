@@ -7,12 +7,15 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Suppression;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.finding.FindingKind;
 import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -21,10 +24,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -40,6 +45,14 @@ import java.util.stream.Stream;
 final class FindingService implements FindingStore {
   private static final Pattern CONFIGURATION_LINE = Pattern.compile("\\w: [\\[{]");
 
+  private static final Comparator<Finding> SEVERE_AND_NEW_FIRST =
+      Comparator.comparing((Finding finding) -> finding.getKind() != FindingKind.REPORT)
+          .thenComparing(finding -> finding.severity() != Severity.HIGH)
+          .thenComparing(
+              finding -> Objects.requireNonNullElse(finding.confirmedAt(), finding.firstSeenAt()),
+              Comparator.reverseOrder())
+          .thenComparing(Finding::id);
+
   private final StateAccess access;
   private final AdmissionService admission;
   private final Supplier<Configuration> configuration;
@@ -54,15 +67,13 @@ final class FindingService implements FindingStore {
   @Override
   public FindingPage listFindings(FindingQuery query) throws IOException {
     admission.saveOccurrences();
-    List<Finding> findings = listAll();
+    List<Finding> all = listAll();
+    Set<String> knownServices = new HashSet<>(configuration.get().services().keySet());
+    all.forEach(finding -> knownServices.addAll(finding.services()));
+    List<Finding> findings =
+        all.stream().filter(finding -> query.matchesFilters(finding, knownServices)).toList();
     List<Finding> matches =
-        findings.stream()
-            .filter(query::matches)
-            .sorted(
-                Comparator.comparing((Finding finding) -> finding.harm() == null)
-                    .thenComparing(Finding::firstSeenAt)
-                    .thenComparing(Finding::id))
-            .toList();
+        findings.stream().filter(query::matchesState).sorted(SEVERE_AND_NEW_FIRST).toList();
     return new FindingPage(
         matches.stream().skip(query.offset()).limit(query.limit()).toList(),
         matches.size(),
@@ -72,7 +83,8 @@ final class FindingService implements FindingStore {
   @Override
   public FindingDetail getFinding(String id) throws IOException {
     admission.saveOccurrences();
-    record Match(Finding finding, Optional<StoredBundle> bundle, List<Finding> variants) {}
+    record Match(
+        Finding finding, Optional<StoredBundle> bundle, List<Finding> variants, List<Site> sites) {}
     Match match =
         access.readLinearizable(
             state -> {
@@ -82,7 +94,8 @@ final class FindingService implements FindingStore {
                       .map(StoredBundle::finding)
                       .orElseGet(() -> describeSignature(state, requireSignature(state, id))),
                   bundle,
-                  findGroup(state, id).map(this::describeVariants).orElse(List.of()));
+                  findGroup(state, id).map(this::describeVariants).orElse(List.of()),
+                  bundle.isPresent() ? List.of() : requireSignature(state, id).listSites());
             });
     List<Finding> variants =
         match.finding().state() == FindingState.INCONCLUSIVE
@@ -90,8 +103,9 @@ final class FindingService implements FindingStore {
             : match.variants();
     return new FindingDetail(
         match.finding(),
-        match.bundle().isPresent() ? match.bundle().get().readProof(access) : null,
-        variants.size() > 1 ? variants : List.of());
+        match.bundle().isPresent() ? match.bundle().get().readProof(access).toDisplayForm() : null,
+        variants.size() > 1 ? variants : List.of(),
+        match.sites());
   }
 
   @Override
@@ -169,6 +183,7 @@ final class FindingService implements FindingStore {
                 .filter(group -> !group.isAnnounced())
                 .map(this::describeGroup)
                 .filter(finding -> finding.state() == FindingState.CONFIRMED)
+                .sorted(SEVERE_AND_NEW_FIRST)
                 .toList());
   }
 

@@ -58,7 +58,8 @@ public final class LeaderServices {
                 coverage,
                 admission,
                 leases,
-                findings));
+                findings,
+                configuration));
     services =
         List.of(
             nodes,

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.status.ClusterStatus;
@@ -18,16 +19,21 @@ import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.status.ReplayQueueStatus;
+import io.raceproof.protocol.status.ServiceCoverage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Assembles the cluster status from the replicated state and the leader's memory. */
 final class StatusService implements StatusSource {
@@ -48,7 +54,8 @@ final class StatusService implements StatusSource {
       CoverageTracker coverage,
       AdmissionService admission,
       LeaseService leases,
-      FindingService findings) {}
+      FindingService findings,
+      Supplier<Configuration> configuration) {}
 
   StatusService(StateAccess access, Sources sources) {
     this.access = access;
@@ -87,6 +94,21 @@ final class StatusService implements StatusSource {
                           .reversed())
                   .limit(MAX_HOT_KEYS)
                   .toList();
+          List<NodeReport> reports =
+              nodes.stream()
+                  .flatMap(node -> sources.nodes().findLiveReport(node.id()).stream())
+                  .toList();
+          List<ServiceCoverage> services =
+              new ServiceAssessment(listCatalogServices(reports), sources.coverage().listProgress())
+                  .assessServices(emitters);
+          List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
+          alerts.addAll(
+              Alerts.listAlerts(
+                  access.getTime(),
+                  nodes,
+                  emitters,
+                  queue,
+                  sources.leases().listFailingFindingIds(state)));
           return new ClusterStatus(
               events,
               sources.coverage().getWindowStatus(state),
@@ -96,13 +118,20 @@ final class StatusService implements StatusSource {
               findingCounts,
               hotKeys,
               listUnwatched(state),
-              Alerts.listAlerts(
-                  access.getTime(),
-                  nodes,
-                  emitters,
-                  queue,
-                  sources.leases().listFailingFindingIds(state)));
+              alerts,
+              services);
         });
+  }
+
+  /** A controller may run without the catalog that the sandbox workers have. */
+  private Set<String> listCatalogServices(List<NodeReport> reports) {
+    Set<String> services = new HashSet<>(sources.configuration().get().services().keySet());
+    for (NodeReport report : reports) {
+      if (report.sandbox() != null) {
+        services.addAll(report.sandbox().buildFingerprints().keySet());
+      }
+    }
+    return services;
   }
 
   private EmitterStatus describeEmitter(ControllerState state, RosterEntry entry) {

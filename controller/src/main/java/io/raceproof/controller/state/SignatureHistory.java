@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.raceproof.protocol.cluster.ReplayInputs;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
@@ -72,6 +73,14 @@ public final class SignatureHistory {
                     || witness.anomaly() == Anomaly.NONE
                     || !getClassHistory(witness).isUntested())
         .isPresent();
+  }
+
+  /** Returns the sites of the conflicting accesses, as far as any candidate's traces held them. */
+  public List<Site> listSites() {
+    List<Site> sites = identity.conflict().sites();
+    return incomplete != null && incomplete.conflict().sites().size() > sites.size()
+        ? incomplete.conflict().sites()
+        : sites;
   }
 
   public List<KeptCandidate> listKeptCandidates() {

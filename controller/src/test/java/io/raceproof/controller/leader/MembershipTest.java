@@ -282,6 +282,7 @@ class MembershipTest {
         new EmitterLedger(acknowledged + 6, acknowledged, 1, 2, 3, 4),
         acknowledged - 10,
         List.of(),
+        List.of(),
         List.of());
   }
 

@@ -78,7 +78,8 @@ final class TestLeader implements Consensus {
                     "bubblewrap",
                     2,
                     Map.of(Samples.SERVICE, buildFingerprint),
-                    settingsFingerprint)));
+                    settingsFingerprint),
+                /* configurationInvalid= */ false));
   }
 
   OfferDecision offerWitness(Witness witness) throws IOException {

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.cluster;
 
 import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param analyzedEvents the events in the batches that shards have confirmed
  * @param missingRanges the other events before the last analyzed one, in order
  * @param unwatched totals since the current map epoch's oldest retained batch
+ * @param gapCauses of the gaps in the latest batch
  */
 public record EmitterProgress(
     long emitterId,
@@ -21,8 +23,10 @@ public record EmitterProgress(
     EmitterLedger ledger,
     long analyzedEvents,
     List<EventRange> missingRanges,
-    List<UnwatchedOperation> unwatched) {
+    List<UnwatchedOperation> unwatched,
+    List<Gap.Cause> gapCauses) {
   public EmitterProgress {
+    gapCauses = Objects.requireNonNullElse(gapCauses, List.of());
     missingRanges = List.copyOf(Objects.requireNonNullElse(missingRanges, List.of()));
     long movedCount =
         Math.min(ledger.buffered(), Math.max(0, analyzedEvents - ledger.acknowledged()));
@@ -52,7 +56,8 @@ public record EmitterProgress(
         newer.ledger,
         end - EventRange.countEvents(unseen),
         unseen,
-        newer.unwatched);
+        newer.unwatched,
+        newer.gapCauses);
   }
 
   private List<EventRange> listUnseenRanges() {

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
  * What every node sends twice per second.
  *
  * @param sandbox null without the sandbox role
+ * @param configurationInvalid whether the node's last reload of its configuration failed
  */
-public record NodeReport(Member member, long pid, @Nullable Sandbox sandbox) {
+public record NodeReport(
+    Member member, long pid, @Nullable Sandbox sandbox, boolean configurationInvalid) {
   /**
    * The state of a sandbox worker.
    *

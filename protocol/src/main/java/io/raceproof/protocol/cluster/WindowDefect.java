@@ -3,6 +3,7 @@ package io.raceproof.protocol.cluster;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A time range, inclusive at both ends, in which an emitter's accesses are missing or late.
@@ -56,5 +57,9 @@ public record WindowDefect(
 
   public boolean affectsEmitter(long emitterId) {
     return evidence.emitterId() == emitterId || otherEmitterIds.contains(emitterId);
+  }
+
+  public Stream<Long> streamEmitterIds() {
+    return Stream.concat(Stream.of(evidence.emitterId()), otherEmitterIds.stream());
   }
 }

@@ -30,6 +30,24 @@ public record Finding(
     }
   }
 
+  public FindingKind getKind() {
+    return state == FindingState.SUPPRESSED && harm == null
+        ? FindingKind.CANDIDATE
+        : FindingKind.of(state);
+  }
+
+  /** Returns {@code reason} without its remedy. */
+  public String getCause() {
+    int index = reason.lastIndexOf(Verdict.REMEDY_SEPARATOR);
+    return index < 0 ? reason : reason.substring(0, index);
+  }
+
+  /** Returns the declaration or action that would decide this finding, or an empty string. */
+  public String getRemedy() {
+    return reason.substring(
+        Math.min(reason.length(), getCause().length() + Verdict.REMEDY_SEPARATOR.length()));
+  }
+
   public Finding withState(FindingState newState, String newReason) {
     return new Finding(
         id,

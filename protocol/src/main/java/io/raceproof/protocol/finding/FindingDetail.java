@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import io.raceproof.protocol.event.Site;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param variants the reports with the same root cause, or the candidates with the same question;
  *     empty if there is only this one
+ * @param sites the conflicting accesses of a finding without a proof
  */
-public record FindingDetail(Finding finding, @Nullable Proof proof, List<Finding> variants) {
+public record FindingDetail(
+    Finding finding, @Nullable Proof proof, List<Finding> variants, List<Site> sites) {
   public FindingDetail(Finding finding, @Nullable Proof proof) {
-    this(finding, proof, List.of());
+    this(finding, proof, List.of(), List.of());
   }
 }

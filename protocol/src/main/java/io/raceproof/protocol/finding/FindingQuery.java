@@ -2,16 +2,19 @@ package io.raceproof.protocol.finding;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects findings. A null or empty filter matches all.
  *
+ * @param service a service's name or, if no service has this name, a part of one in any case
  * @param text matches any part of the id, summary, a resource or an owner, ignoring case
  */
 public record FindingQuery(
     @Nullable FindingState state,
+    @Nullable FindingKind kind,
     @Nullable Harm harm,
     @Nullable Severity severity,
     String service,
@@ -26,20 +29,35 @@ public record FindingQuery(
   }
 
   public static FindingQuery ofState(@Nullable FindingState state) {
-    return new FindingQuery(state, null, null, "", "", 0, Integer.MAX_VALUE);
+    return new FindingQuery(state, null, null, null, "", "", 0, Integer.MAX_VALUE);
   }
 
-  public boolean matches(Finding finding) {
-    return (state == null || state == finding.state())
+  public boolean matchesState(Finding finding) {
+    return state == null || state == finding.state();
+  }
+
+  /** Applies every filter except {@code state}. */
+  public boolean matchesFilters(Finding finding, Set<String> knownServices) {
+    return (kind == null || kind == finding.getKind())
         && (harm == null || harm == finding.harm())
         && (severity == null || severity == finding.severity())
-        && (service.isEmpty() || finding.services().contains(service))
-        && (text.isEmpty()
-            || Stream.of(
+        && (knownServices.contains(service)
+            ? finding.services().contains(service)
+            : containsPart(finding.services().stream(), service))
+        && containsPart(
+            Stream.of(
                     List.of(finding.id(), finding.summary()), finding.resources(), finding.owners())
-                .flatMap(List::stream)
-                .anyMatch(
-                    value ->
-                        value.toLowerCase(Locale.ROOT).contains(text.toLowerCase(Locale.ROOT))));
+                .flatMap(List::stream),
+            text);
+  }
+
+  public FindingQuery withKind(FindingKind newKind) {
+    return new FindingQuery(state, newKind, harm, severity, service, text, offset, limit);
+  }
+
+  private static boolean containsPart(Stream<String> values, String part) {
+    String lowerCasePart = part.toLowerCase(Locale.ROOT);
+    return part.isEmpty()
+        || values.anyMatch(value -> value.toLowerCase(Locale.ROOT).contains(lowerCasePart));
   }
 }

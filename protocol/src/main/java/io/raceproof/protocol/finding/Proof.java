@@ -82,4 +82,21 @@ public record Proof(
         .distinct()
         .toList();
   }
+
+  /** Omits the runs and traces that only the checker and a rerun read. */
+  public Proof toDisplayForm() {
+    return new Proof(
+        diagnosis,
+        explanation,
+        null,
+        evidence,
+        actors,
+        schedule,
+        interleaved,
+        references,
+        liveServices,
+        stubbedCalls,
+        borrowedEvents,
+        List.of());
+  }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Verdict.Inconclusive.class, name = "inconclusive")
 })
 public sealed interface Verdict {
+  String REMEDY_SEPARATOR = ". To decide it: ";
+
   /** Returns the harm's summary, or the reason and any remedy. */
   default String describeReason() {
     if (this instanceof Confirmed confirmed) {
@@ -23,7 +25,7 @@ public sealed interface Verdict {
     }
     if (this instanceof Inconclusive inconclusive) {
       return inconclusive.reason()
-          + (inconclusive.remedy().isEmpty() ? "" : ". To decide it: " + inconclusive.remedy());
+          + (inconclusive.remedy().isEmpty() ? "" : REMEDY_SEPARATOR + inconclusive.remedy());
     }
     if (this instanceof Benign benign) {
       return benign.reason();

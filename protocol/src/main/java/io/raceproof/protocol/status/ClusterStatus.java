@@ -10,6 +10,7 @@ import java.util.Optional;
  * The output of {@code status --json}.
  *
  * @param alerts conditions under which races can go unreported, one sentence each
+ * @param services every service that is in the catalog or has a running emitter
  */
 public record ClusterStatus(
     EventCounts events,
@@ -20,7 +21,8 @@ public record ClusterStatus(
     Map<FindingState, Integer> findings,
     List<CollectorStatus.HotKey> hotKeys,
     List<Unwatched> unwatched,
-    List<String> alerts) {
+    List<String> alerts,
+    List<ServiceCoverage> services) {
   /** Operations of one service that the agent could not interpret. */
   public record Unwatched(String service, String library, String description, long count) {}
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster's windows: one second of one partition each.
  *
  * @param recentSeconds oldest first
- * @param defects what holds up or invalidates recent windows
+ * @param defects what invalidates recent windows
  */
 public record WindowStatus(
     long open,
@@ -17,7 +17,7 @@ public record WindowStatus(
     long incomplete,
     List<CollectorStatus.WindowSecond> recentSeconds,
     List<Defect> defects) {
-  /** Missing evidence of one emitter. {@code endAt} is null while the range is open. */
+  /** Missing evidence of one service and cause. {@code endAt} is null while the range is open. */
   public record Defect(
       String service, String description, Instant startAt, @Nullable Instant endAt) {}
 }

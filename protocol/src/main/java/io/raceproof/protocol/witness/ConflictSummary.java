@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param lineageId hash of the sites without line numbers, equal across builds; 0 if unknown
  * @param buildId hash of the build digests of the conflicting accesses
  * @param processCount the number of processes in the traces
+ * @param sites the conflicting accesses, with their innermost frames
  */
 public record ConflictSummary(
     String summary,
@@ -26,8 +28,15 @@ public record ConflictSummary(
     List<String> services,
     long lineageId,
     long buildId,
-    int processCount) {
+    int processCount,
+    List<Site> sites) {
   private static final int MAX_RESOURCES = 8;
+  private static final int MAX_FRAMES = 5;
+
+  /** Release 0.1.0 stored no {@code sites}. */
+  public ConflictSummary {
+    sites = Objects.requireNonNullElse(sites, List.of());
+  }
 
   public static ConflictSummary of(Candidate candidate) {
     Witness witness = candidate.witness();
@@ -80,8 +89,19 @@ public record ConflictSummary(
             .map(Event::origin)
             .distinct()
             .count();
+    List<Site> sites =
+        events.stream()
+            .map(Event::site)
+            .distinct()
+            .map(
+                site ->
+                    Site.of(
+                        site.service(),
+                        site.endpoint(),
+                        site.frames().stream().limit(MAX_FRAMES).toList()))
+            .toList();
     return new ConflictSummary(
-        summary, resources, services, lineageId, buildId, (int) processCount);
+        summary, resources, services, lineageId, buildId, (int) processCount, sites);
   }
 
   private static long hashLineage(Event event) {

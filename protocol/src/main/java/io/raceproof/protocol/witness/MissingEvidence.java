@@ -1,6 +1,8 @@
 package io.raceproof.protocol.witness;
 
+import io.raceproof.protocol.event.Origin;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why a candidate is incomplete.
@@ -19,6 +21,18 @@ public record MissingEvidence(
       Comparator.comparing((MissingEvidence evidence) -> evidence.emitterId == 0)
           .thenComparing(evidence -> evidence.cause == Cause.GAP)
           .thenComparing(evidence -> evidence.cause != Cause.LATE_BATCH);
+
+  /** Returns the words with which a {@code detail} about an emitter's batches starts. */
+  public static String formatSubject(@Nullable Origin origin) {
+    return origin == null
+        ? "an unregistered emitter "
+        : origin.service() + " (" + origin.instanceId() + ") ";
+  }
+
+  /** Returns {@code detail} without its subject, which may date from before the registration. */
+  public String getPredicate(Origin origin) {
+    return detail.replace(formatSubject(origin), "").replace(formatSubject(null), "");
+  }
 
   public enum Cause {
     MISSING_BATCH,

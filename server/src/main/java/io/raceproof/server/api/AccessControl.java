@@ -47,9 +47,7 @@ final class AccessControl {
       throw new HttpResponseException(403, "a web page may not change the cluster");
     }
     if (tokens.isEmpty()) {
-      if (!LOOPBACK_HOST
-          .matcher(Objects.requireNonNullElse(context.header("Host"), "localhost"))
-          .matches()) {
+      if (!hasLoopbackHost(context)) {
         throw new HttpResponseException(
             403, "a node without --credentials answers only to localhost and loopback addresses");
       }
@@ -76,6 +74,12 @@ final class AccessControl {
               + " "
               + context.path());
     }
+  }
+
+  static boolean hasLoopbackHost(Context context) {
+    return LOOPBACK_HOST
+        .matcher(Objects.requireNonNullElse(context.header("Host"), "localhost"))
+        .matches();
   }
 
   private static String extractToken(Context context) {

@@ -16,6 +16,7 @@ import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.rpc.ApiError;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.security.Credentials;
+import io.raceproof.server.ui.ErrorPage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -43,6 +45,8 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final long IDLE_TIMEOUT_MILLIS = 300_000;
+  private static final Pattern MACHINE_PATH =
+      Pattern.compile("/(api/.*|internal/.*|metrics|readyz)");
 
   private final Javalin javalin;
 
@@ -104,7 +108,7 @@ public final class ApiServer implements AutoCloseable {
                   (e, context) -> sendError(context, e.getStatus(), e));
               config.routes.exception(
                   Exception.class, (e, context) -> sendError(context, ApiError.getStatus(e), e));
-              new FindingRoutes(backend).addRoutes(config.routes);
+              new FindingRoutes(backend, credentials).addRoutes(config.routes);
               new ClusterRoutes(backend).addRoutes(config.routes);
               new NodeRoutes(backend).addRoutes(config.routes);
             });
@@ -135,6 +139,10 @@ public final class ApiServer implements AutoCloseable {
         server, 1, 1, new SslConnectionFactory(tls, "HTTP/1.1"), new HttpConnectionFactory(http));
   }
 
+  static void sendPage(Context context, String page) {
+    context.contentType(ReportFormat.HTML.getContentType()).result(page.getBytes(UTF_8));
+  }
+
   static void sendJson(Context context, Object value) {
     context.contentType("application/json").result(Json.encodeValue(value));
   }
@@ -157,9 +165,14 @@ public final class ApiServer implements AutoCloseable {
     if (status == 500) {
       LOG.error("{} {} failed", context.method(), context.path(), exception);
     }
-    sendJson(
-        context.status(status),
-        new ApiError(Objects.requireNonNullElse(exception.getMessage(), exception.toString())));
+    String message = Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+    // Accept does not identify a browser, because HttpURLConnection also prefers HTML.
+    if ("navigate".equals(context.header("Sec-Fetch-Mode"))
+        || !MACHINE_PATH.matcher(context.path()).matches()) {
+      sendPage(context.status(status), ErrorPage.renderPage(status, message));
+    } else {
+      sendJson(context.status(status), new ApiError(message));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.raceproof.server.api;
 
+import static io.raceproof.server.api.ApiServer.sendPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.RoutesConfig;
@@ -9,25 +10,35 @@ import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.FindingKind;
 import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.server.config.EnumNames;
+import io.raceproof.server.local.Installation;
 import io.raceproof.server.report.FindingListText;
 import io.raceproof.server.report.ReportFormat;
+import io.raceproof.server.report.ShellCommands;
+import io.raceproof.server.security.Credentials;
 import io.raceproof.server.ui.CoveragePage;
 import io.raceproof.server.ui.FindingDetailPage;
 import io.raceproof.server.ui.FindingListPage;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Findings, as JSON, reports, bundles and web pages. */
 final class FindingRoutes {
   private final FindingStore findings;
   private final StatusSource status;
+  private final @Nullable Path configurationFile;
+  private final @Nullable Path credentialsDirectory;
 
-  FindingRoutes(ApiServer.Backend backend) {
+  FindingRoutes(ApiServer.Backend backend, @Nullable Credentials credentials) {
+    configurationFile = backend.configuration().getFile();
+    credentialsDirectory = credentials == null ? null : credentials.directory();
     findings = backend.getLeader(FindingStore.class);
     status = backend.getLeader(StatusSource.class);
   }
@@ -47,11 +58,11 @@ final class FindingRoutes {
     routes.get(
         "/",
         context -> {
-          FindingQuery query = parseQuery(context, FindingListPage.PAGE_SIZE);
+          FindingQuery query =
+              FindingListPage.completeQuery(parseQuery(context, FindingListPage.PAGE_SIZE));
           sendPage(
               context,
-              FindingListPage.renderPage(
-                  query, findings.listFindings(query), status.getStatus().alerts()));
+              FindingListPage.renderPage(query, findings.listFindings(query), status.getStatus()));
         },
         Permission.READ);
     routes.get(
@@ -59,7 +70,10 @@ final class FindingRoutes {
         context ->
             sendPage(
                 context,
-                FindingDetailPage.renderPage(findings.getFinding(context.pathParam("id")))),
+                FindingDetailPage.renderPage(
+                    findings.getFinding(context.pathParam("id")),
+                    createCommands(context),
+                    status.getStatus())),
         Permission.READ);
     routes.get(
         "/coverage",
@@ -78,7 +92,10 @@ final class FindingRoutes {
         EnumNames.parseConstant(
             ReportFormat.class, "format", getParameter(context, "format", "json"));
     context
-        .result(format.renderReport(findings.getFinding(context.pathParam("id"))).getBytes(UTF_8))
+        .result(
+            format
+                .renderReport(findings.getFinding(context.pathParam("id")), createCommands(context))
+                .getBytes(UTF_8))
         .contentType(format.getContentType());
   }
 
@@ -97,18 +114,24 @@ final class FindingRoutes {
         .result(BundleFile.encodeBundle(bundle));
   }
 
-  private static void sendPage(Context context, String page) {
-    context.contentType(ReportFormat.HTML.getContentType()).result(page.getBytes(UTF_8));
+  private ShellCommands createCommands(Context context) {
+    String apiUrl = context.scheme() + "://" + context.host();
+    return AccessControl.hasLoopbackHost(context)
+        ? ShellCommands.createLocal(
+            apiUrl, Installation.getCurrent(), configurationFile, credentialsDirectory)
+        : ShellCommands.createRemote(apiUrl);
   }
 
   private static FindingQuery parseQuery(Context context, int defaultLimit) {
     String state = getParameter(context, "state", "confirmed");
+    String kind = getParameter(context, "kind", "");
     String harm = getParameter(context, "harm", "");
     String severity = getParameter(context, "severity", "");
     return new FindingQuery(
         state.equalsIgnoreCase("all")
             ? null
             : EnumNames.parseConstant(FindingState.class, "state", state),
+        kind.isEmpty() ? null : EnumNames.parseConstant(FindingKind.class, "kind", kind),
         harm.isEmpty() ? null : EnumNames.parseConstant(Harm.class, "harm", harm),
         severity.isEmpty() ? null : EnumNames.parseConstant(Severity.class, "severity", severity),
         getParameter(context, "service", ""),

@@ -9,11 +9,15 @@ import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +37,7 @@ final class ApiOptions {
 
   @Mixin CredentialsOption credentialsOption = new CredentialsOption();
 
+  private final Set<String> nodeUrls = new HashSet<>();
   private @Nullable NodeClient client;
 
   static String encodeSegment(String text) {
@@ -65,15 +70,39 @@ final class ApiOptions {
             body == null ? Bytes.EMPTY : Bytes.wrap(Json.encodeValue(body)),
             TIMEOUT);
     List<String> failures = new ArrayList<>();
+    int unrelatedCount = 0;
     for (String address : addresses) {
+      String url = credentialsOption.parseApiUrl(address).toString();
       try {
-        return client.sendRequest(credentialsOption.parseApiUrl(address).toString(), request);
+        if (nodeUrls.contains(url) || isNode(client, url)) {
+          nodeUrls.add(url);
+          return client.sendRequest(url, request);
+        }
+        failures.add(url + " is not a Raceproof node");
+        unrelatedCount++;
       } catch (ConnectException e) {
         failures.add(e.getMessage());
       }
     }
-    throw new IOException(
+    String message =
         String.join("; ", failures)
-            + ". Start a cluster with `raceproof cluster start`, or pass --api");
+            + ". Start a cluster with `raceproof cluster start`, or pass --api";
+    if (unrelatedCount == addresses.size()) {
+      throw new IllegalArgumentException(message);
+    }
+    throw new IOException(message);
+  }
+
+  /** An unrelated server may answer any path with status 200, even with plausible JSON. */
+  private static boolean isNode(NodeClient client, String url) throws IOException {
+    try {
+      return new String(
+              client.sendRequest(url, NodeClient.Request.get("/openapi.yaml", TIMEOUT)), UTF_8)
+          .contains("title: Raceproof");
+    } catch (ConnectException | InterruptedIOException e) {
+      throw e;
+    } catch (IOException | NoSuchElementException errorResponse) {
+      return false;
+    }
   }
 }

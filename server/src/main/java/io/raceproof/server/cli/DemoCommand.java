@@ -14,6 +14,7 @@ import io.raceproof.server.local.ExitGuard;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.local.LocalCluster;
 import io.raceproof.server.report.RerunResult;
+import io.raceproof.server.report.ShellCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,6 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-
     tuning.slotCount =
         Math.max(1, Math.min(MAX_SLOTS, Runtime.getRuntime().availableProcessors() / 2));
     if (Isolation.detectAvailable() == Isolation.NONE) {
@@ -66,7 +66,11 @@ final class DemoCommand implements Callable<Integer> {
       runDemo(directory, cluster, guard);
       if (keep) {
         guard.cancelCleanup();
-        Terminal.printProgress("stop everything with: bin/fleet stop --data-dir " + directory);
+        Terminal.printProgress(
+            "stop everything with: "
+                + ShellCommands.quoteWord(installation.root().resolve("bin/fleet").toString())
+                + " stop --data-dir "
+                + ShellCommands.quoteWord(directory.toString()));
         return Main.EXIT_OK;
       }
     }

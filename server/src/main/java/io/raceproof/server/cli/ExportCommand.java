@@ -29,8 +29,9 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     byte[] content = api.fetchResource("findings/" + ApiOptions.encodeSegment(id) + "/bundle");
-    Terminal.writeFile(output, content);
+
     List<String> originals = BundleFile.decodeBundle(content).candidate().keptOriginals();
+    Terminal.writeFile(output, content);
     if (originals == null) {
       Terminal.printProgress(
           "the bundle is not minimized: it holds every string that the agents recorded");

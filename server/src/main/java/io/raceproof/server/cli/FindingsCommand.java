@@ -6,7 +6,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "findings", description = "Lists findings. Only a confirmed finding is a report.")
+@Command(
+    name = "findings",
+    description =
+        "Lists findings, severe and new ones first. Only a confirmed finding is a report.")
 final class FindingsCommand implements Callable<Integer> {
   @Option(
       names = "--state",
@@ -18,7 +21,7 @@ final class FindingsCommand implements Callable<Integer> {
   @Option(
       names = "--service",
       paramLabel = "NAME",
-      description = "Only findings that involve this service.")
+      description = "Only findings that involve this service. A part of its name is enough.")
   String service = "";
 
   @Option(

@@ -41,10 +41,10 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--config",
-      required = true,
       paramLabel = "FILE",
-      description = "The configuration whose catalog starts the services.")
-  Path configurationFile = Path.of("");
+      description =
+          "The configuration whose catalog starts the services. Default: only the entries that `run` wrote.")
+  @Nullable Path configurationFile;
 
   @Option(
       names = {"--junit", "--junit-xml"},
@@ -58,6 +58,10 @@ final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Configuration configuration =
         Installation.getCurrent().loadConfiguration(configurationFile).getConfiguration();
+    if (configurationFile == null && configuration.services().isEmpty()) {
+      throw new IllegalArgumentException(
+          "--config is required, because `raceproof run` has written no catalog entry");
+    }
     List<Path> files = listBundles();
     // Rejects a bad file before any sandbox starts, without keeping every bundle in memory.
     for (Path file : files) {

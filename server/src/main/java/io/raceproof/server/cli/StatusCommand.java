@@ -7,7 +7,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "status",
-    description = "Shows the event ledger, windows, nodes, emitters and replay queue.")
+    description =
+        "Shows which services are watched, then the event counts, replay queue and nodes.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin ApiOptions api = new ApiOptions();
   @Mixin JsonOption json = new JsonOption();

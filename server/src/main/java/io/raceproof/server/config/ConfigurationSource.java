@@ -30,6 +30,10 @@ public final class ConfigurationSource {
     current = parseFiles();
   }
 
+  public @Nullable Path getFile() {
+    return file;
+  }
+
   public Configuration getConfiguration() {
     return current.configuration();
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public record Document(String title, List<Block> blocks) {
     T renderCode(String text);
 
     T renderTable(Table table);
+
+    default T renderComparison(Comparison comparison) {
+      return renderTable(comparison.toMarkedTable());
+    }
 
     default T renderSchedule(Schedule schedule) {
       return renderTable(schedule.table());
@@ -93,6 +98,38 @@ public record Document(String title, List<Block> blocks) {
     @Override
     public <T> T renderWith(Renderer<T> renderer) {
       return renderer.renderSchedule(this);
+    }
+  }
+
+  /** A table whose rows hold a name, an actual value and then the values that it is compared to. */
+  public record Comparison(Table table) implements Block {
+    static final int ACTUAL_COLUMN = 1;
+
+    /** Whether the cell is an actual value that differs from any other, or is such another. */
+    static boolean isDifferent(List<String> row, int column) {
+      return column == ACTUAL_COLUMN
+          ? row.stream().skip(ACTUAL_COLUMN).distinct().count() > 1
+          : column > ACTUAL_COLUMN && !row.get(column).equals(row.get(ACTUAL_COLUMN));
+    }
+
+    Table toMarkedTable() {
+      return Table.of(
+          table.headers(),
+          table.rows(),
+          row ->
+              IntStream.range(0, row.size())
+                  .mapToObj(
+                      column ->
+                          row.get(column)
+                              + (column == ACTUAL_COLUMN && isDifferent(row, column)
+                                  ? " [DIFFERS]"
+                                  : ""))
+                  .toList());
+    }
+
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderComparison(this);
     }
   }
 }

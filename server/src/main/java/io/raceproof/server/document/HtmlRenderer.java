@@ -31,6 +31,9 @@ import j2html.tags.DomContent;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Renders self-contained HTML. j2html escapes all text, and the page's content security policy
@@ -38,9 +41,10 @@ import java.util.Base64;
  */
 public final class HtmlRenderer implements Document.Renderer<DomContent> {
   private static final String STYLE = Resources.readText("page.css");
-  private static final String SCRIPT = Resources.readText("schedule.js");
+  private static final String SCRIPT =
+      Resources.readText("schedule.js") + Resources.readText("refresh.js");
   private static final String POLICY =
-      "default-src 'none'; base-uri 'none'; form-action 'self'; img-src data:; style-src '%s'; script-src '%s'"
+      "default-src 'none'; base-uri 'none'; form-action 'self'; connect-src 'self'; img-src data:; style-src '%s'; script-src '%s'"
           .formatted(hashSource(STYLE), hashSource(SCRIPT));
 
   public static String renderDocument(Document document) {
@@ -88,9 +92,31 @@ public final class HtmlRenderer implements Document.Renderer<DomContent> {
     if (content.headers().isEmpty()) {
       return dl(each(content.rows(), row -> div(dt(row.get(0)), dd(row.get(1)))));
     }
+    return renderPanel(content, row -> each(row, cell -> td(cell)));
+  }
+
+  @Override
+  public DomContent renderComparison(Document.Comparison comparison) {
+    return renderPanel(
+        comparison.table(),
+        row ->
+            each(
+                IntStream.range(0, row.size())
+                    .mapToObj(
+                        column ->
+                            td(row.get(column))
+                                .withCondClass(
+                                    Document.Comparison.isDifferent(row, column),
+                                    column == Document.Comparison.ACTUAL_COLUMN
+                                        ? "actual"
+                                        : "expected"))));
+  }
+
+  private static DomContent renderPanel(
+      Document.Table content, Function<List<String>, DomContent> renderCells) {
     return div(table(
             thead(tr(each(content.headers(), name -> th(name)))),
-            tbody(each(content.rows(), row -> tr(each(row, cell -> td(cell)))))))
+            tbody(each(content.rows(), row -> tr(renderCells.apply(row))))))
         .withClass("panel");
   }
 

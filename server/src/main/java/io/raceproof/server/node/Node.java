@@ -153,8 +153,8 @@ public final class Node implements AutoCloseable {
             () -> {
               Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
               if (webhook.isPresent() && controller.isLeader()) {
-                sender.announceFindings(webhook.get(), controller.getService(FindingStore.class));
                 silences.announceIfDue(webhook.get(), controller.getService(StatusSource.class));
+                sender.announceFindings(webhook.get(), controller.getService(FindingStore.class));
               }
             }));
     return controller;

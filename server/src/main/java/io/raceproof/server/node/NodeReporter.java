@@ -59,7 +59,8 @@ final class NodeReporter {
                     Json.formatEnum(sandbox.isolation()),
                     sandbox.slotCount(),
                     fingerprints,
-                    settingsFingerprint)));
+                    settingsFingerprint),
+            !configuration.isValid()));
     readyUntilNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
   }
 }

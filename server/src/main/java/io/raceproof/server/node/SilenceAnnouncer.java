@@ -41,7 +41,7 @@ final class SilenceAnnouncer {
   /** After a failure, the next check posts again. */
   void announceIfDue(ServerConfiguration.Webhook webhook, StatusSource source) throws IOException {
     Instant now = clock.instant();
-    if (now.isBefore(nextCheckAt)) {
+    if (now.isBefore(nextCheckAt) || !sender.mayPost()) {
       return;
     }
     nextCheckAt = now.plus(CHECK_INTERVAL);

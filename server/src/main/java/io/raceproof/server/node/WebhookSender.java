@@ -17,6 +17,9 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,18 +33,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Posts each new or reopened report to the webhook, at least once. A report is marked as announced
- * only after a 2xx response; until then it is retried with its own backoff. One thread calls it.
+ * only after a 2xx response; until then it is retried with its own backoff. Posts are a second
+ * apart, which is Slack's limit, and all wait for a {@code Retry-After}. One thread calls it.
  */
 final class WebhookSender {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_RETRY_SECONDS = 300;
+  private static final Duration MIN_POST_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
   private final String apiUrl;
   private final InstantSource clock;
   private final Map<String, Retry> retries = new HashMap<>();
   private @Nullable HttpClient client;
+  private Instant nextPostAt = Instant.MIN;
 
   private record Retry(long delaySeconds, Instant dueAt) {}
 
@@ -64,6 +71,9 @@ final class WebhookSender {
             .toList();
     retries.keySet().retainAll(findings.stream().map(Finding::id).collect(Collectors.toSet()));
     for (Finding finding : findings) {
+      if (!mayPost()) {
+        return;
+      }
       Retry retry = retries.get(finding.id());
       if (retry != null && clock.instant().isBefore(retry.dueAt())) {
         continue;
@@ -99,7 +109,11 @@ final class WebhookSender {
     return webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl();
   }
 
-  /** Throws unless the response has a 2xx status. */
+  boolean mayPost() {
+    return !clock.instant().isBefore(nextPostAt);
+  }
+
+  /** Requires {@link #mayPost}. Throws unless the response has a 2xx status. */
   void postPayload(ServerConfiguration.Webhook webhook, String deliveryId, Record payload)
       throws IOException {
     byte[] body = Json.encodeValue(payload);
@@ -126,12 +140,37 @@ final class WebhookSender {
       HttpResponse<InputStream> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
       response.body().close();
+      Duration delay =
+          response
+              .headers()
+              .firstValue("Retry-After")
+              .map(this::parseRetryAfter)
+              .orElse(Duration.ZERO);
+      nextPostAt =
+          clock
+              .instant()
+              .plus(
+                  Collections.max(
+                      List.of(
+                          MIN_POST_INTERVAL, Collections.min(List.of(delay, MAX_RETRY_AFTER)))));
       if (response.statusCode() / 100 != 2) {
         throw new IOException("HTTP status " + response.statusCode());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted during a webhook request");
+    }
+  }
+
+  /** {@code value} is a number of seconds or an HTTP date. Anything else requests no delay. */
+  private Duration parseRetryAfter(String value) {
+    try {
+      return value.matches("\\d{1,18}")
+          ? Duration.ofSeconds(Long.parseLong(value))
+          : Duration.between(
+              clock.instant(), DateTimeFormatter.RFC_1123_DATE_TIME.parse(value, Instant::from));
+    } catch (DateTimeParseException malformed) {
+      return Duration.ZERO;
     }
   }
 

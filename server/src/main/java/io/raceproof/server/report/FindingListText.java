@@ -31,7 +31,10 @@ public final class FindingListText {
                 + " severity, "
                 + Labels.formatName(finding.evidence())
                 + ")";
-    String reason = finding.state() == FindingState.CONFIRMED ? "" : "  " + finding.reason() + "\n";
+    String reason =
+        finding.state() == FindingState.CONFIRMED ? "" : "  " + finding.getCause() + "\n";
+    String remedy =
+        finding.getRemedy().isEmpty() ? "" : "  To decide it: " + finding.getRemedy() + "\n";
     return finding.id()
         + "  "
         + Json.formatEnum(finding.state())
@@ -40,6 +43,7 @@ public final class FindingListText {
         + finding.summary()
         + "\n"
         + reason
+        + remedy
         + "  services: "
         + String.join(", ", finding.services())
         + "; occurrences: "

@@ -2,8 +2,8 @@ package io.raceproof.server.report;
 
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
-import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Explanation;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.finding.Outcome;
@@ -34,88 +34,126 @@ import org.jspecify.annotations.Nullable;
 public final class FindingReport {
   private FindingReport() {}
 
-  public static Document createDocument(FindingDetail detail) {
+  public static Document createDocument(FindingDetail detail, ShellCommands commands) {
     Finding finding = detail.finding();
     Proof proof = detail.proof();
-    List<Block> blocks = new ArrayList<>(List.of(describeFacts(finding)));
-    if (!detail.variants().isEmpty()) {
-      blocks.add(
-          new Heading(
-              proof == null ? "Candidates with this question" : "Harms with this root cause"));
-      blocks.add(
-          Table.of(
-              List.of("Id", "State", "Severity", "Services", "Summary"),
-              detail.variants(),
-              variant ->
-                  List.of(
-                      variant.id(),
-                      variant.state(),
-                      Labels.formatName(variant.severity()),
-                      variant.services(),
-                      variant.summary())));
-    }
+    List<Block> blocks = new ArrayList<>();
     if (proof == null) {
-      blocks.add(
-          0, new Paragraph("This is a candidate, not a report: no replay has reproduced a harm."));
+      blocks.addAll(CandidateAdvice.listBlocks(finding, commands));
+      addSection(blocks, "Conflicting code", describeSites(detail.sites()));
+      addSection(blocks, "Candidates with this question", describeVariants(detail));
+      addSection(blocks, "Details", describeFacts(finding));
       return new Document(finding.summary(), blocks);
     }
+    Explanation explanation = getExplanation(proof);
+    blocks.add(describeHarm(finding, proof, explanation));
+    addSection(blocks, "Code to change", describeSites(explanation.sites()));
+    blocks.addAll(List.of(new Heading("Fix"), new Paragraph(explanation.fix())));
     blocks.addAll(describeReproduction(proof));
+    addSection(blocks, "Harms with this root cause", describeVariants(detail));
     blocks.addAll(
         List.of(
-            new Heading("Code sites"),
-            describeSites(proof),
-            new Heading("Usual fix"),
-            new Paragraph(UsualFixes.describeFix(proof.diagnosis().harm())),
-            new Heading("Requests"),
-            describeActors(proof),
-            new Heading("Sandbox"),
-            describeSandbox(proof),
             new Heading("Rerun"),
-            new Code(formatRerunCommand(finding)),
+            new Code(commands.formatRerun(finding.id())),
             new Paragraph(
                 "The replay exits with 1 while the harm reproduces, and with 0 once the build is free of it.")));
+    addSection(blocks, "Details", describeFacts(finding));
+    addSection(blocks, "Stacks", describeStacks(proof));
+    addSection(blocks, "Requests", describeActors(proof));
+    addSection(blocks, "Sandbox", describeSandbox(proof));
     return new Document(finding.summary(), blocks);
   }
 
-  /** Returns the schedule and the outcomes. */
+  /** Returns the outcomes and the schedule. */
   public static List<Block> describeReproduction(Proof proof) {
     return List.of(
-        new Heading("Schedule"),
-        new Document.Schedule(proof, describeSchedule(proof)),
         new Heading("Outcomes"),
-        describeOutcomes(proof));
+        new Paragraph("The race comes first, then the correct results of the same requests."),
+        new Document.Comparison(describeOutcomes(proof)),
+        new Heading("Schedule"),
+        new Document.Schedule(proof, describeSchedule(proof)));
   }
 
-  static String formatRerunCommand(Finding finding) {
-    String file = finding.id() + BundleFile.EXTENSION;
-    return "bin/raceproof export "
-        + finding.id()
-        + " --output "
-        + file
-        + "\nbin/raceproof replay "
-        + file
-        + " --config raceproof.yaml";
+  /** A proof of release 0.1.0 has no explanation, so its marked steps and its harm supply one. */
+  static Explanation getExplanation(Proof proof) {
+    return Objects.requireNonNullElseGet(
+        proof.explanation(),
+        () ->
+            new Explanation(
+                "",
+                proof.schedule().stream()
+                    .filter(step -> step.mark() != ScheduleStep.Mark.NONE)
+                    .map(ScheduleStep::site)
+                    .distinct()
+                    .toList(),
+                UsualFixes.describeFix(proof.diagnosis().harm())));
   }
 
-  private static Block describeFacts(Finding finding) {
+  private static void addSection(List<Block> blocks, String title, Table table) {
+    if (!table.rows().isEmpty()) {
+      blocks.addAll(List.of(new Heading(title), table));
+    }
+  }
+
+  private static Table describeHarm(Finding finding, Proof proof, Explanation explanation) {
     Map<String, @Nullable Object> facts = new LinkedHashMap<>();
-    facts.put("Finding", finding.id());
+    facts.put("Harm", Labels.formatName(finding.harm()));
+    facts.put("Severity", finding.severity());
+    facts.put(
+        "Consequence", explanation.consequence().isEmpty() ? null : explanation.consequence());
     facts.put(
         "State",
         Labels.formatName(finding.state())
             + (finding.reason().isEmpty() ? "" : ": " + finding.reason()));
-    facts.put("Harm", finding.harm());
-    facts.put("Severity", finding.severity());
-    facts.put("Evidence", finding.evidence() == null ? null : describeEvidence(finding.evidence()));
+    facts.put("Evidence", describeEvidence(proof.evidence()));
+    return createFactTable(facts);
+  }
+
+  private static Table describeFacts(Finding finding) {
+    Map<String, @Nullable Object> facts = new LinkedHashMap<>();
+    facts.put("Finding", finding.id());
+    facts.put("State", finding.harm() == null ? finding.state() : null);
     facts.put("Resources", finding.resources());
     facts.put("Services", finding.services());
     facts.put("Owners", finding.owners().isEmpty() ? null : finding.owners());
     facts.put("Occurrences", finding.occurrenceCount());
     facts.put("First seen", finding.firstSeenAt());
     facts.put("Confirmed", finding.confirmedAt());
+    return createFactTable(facts);
+  }
+
+  private static Table createFactTable(Map<String, @Nullable Object> facts) {
     facts.values().removeIf(Objects::isNull);
     return Table.of(
         List.of(), facts.entrySet(), fact -> Arrays.asList(fact.getKey(), fact.getValue()));
+  }
+
+  private static Table describeVariants(FindingDetail detail) {
+    return Table.of(
+        List.of("Id", "State", "Severity", "Services", "Summary"),
+        detail.variants(),
+        variant ->
+            List.of(
+                variant.id(),
+                variant.state(),
+                Labels.formatName(variant.severity()),
+                variant.services(),
+                variant.summary()));
+  }
+
+  private static Table describeSites(List<Site> sites) {
+    return Table.of(
+        List.of("Code", "Service", "Endpoint"),
+        sites,
+        site -> List.of(formatStack(site), site.service(), site.endpoint()));
+  }
+
+  private static String formatStack(Site site) {
+    return site.frames().isEmpty()
+        ? "(no application frame)"
+        : site.frames().stream()
+            .map(FindingReport::formatFrame)
+            .collect(Collectors.joining("\n  from "));
   }
 
   private static String describeEvidence(Evidence evidence) {
@@ -152,7 +190,7 @@ public final class FindingReport {
     return new Table(headers, rows);
   }
 
-  private static Block describeOutcomes(Proof proof) {
+  private static Table describeOutcomes(Proof proof) {
     List<Outcome> outcomes =
         Stream.concat(Stream.of(proof.interleaved()), proof.references().stream()).toList();
     List<List<String>> rows = new ArrayList<>();
@@ -185,7 +223,7 @@ public final class FindingReport {
     return Stream.concat(Stream.of(name), outcomes.stream().map(toCell)).toList();
   }
 
-  private static Block describeSites(Proof proof) {
+  private static Table describeStacks(Proof proof) {
     Map<Site, List<String>> stepsBySite = new LinkedHashMap<>();
     for (int index = 0; index < proof.schedule().size(); index++) {
       ScheduleStep step = proof.schedule().get(index);
@@ -203,14 +241,14 @@ public final class FindingReport {
             List.of(
                 entry.getValue(),
                 entry.getKey().service() + "\n" + entry.getKey().endpoint(),
-                joinLines(entry.getKey().frames().stream().map(FindingReport::formatFrame))));
+                formatStack(entry.getKey())));
   }
 
   private static String formatFrame(CodeFrame frame) {
     return frame.toString().substring(frame.className().lastIndexOf('.') + 1);
   }
 
-  private static Block describeActors(Proof proof) {
+  private static Table describeActors(Proof proof) {
     return Table.of(
         List.of("", "Service", "Request", "Trace id", "W3C trace id"),
         proof.actors(),
@@ -223,7 +261,7 @@ public final class FindingReport {
                 actor.w3cTraceId()));
   }
 
-  private static Block describeSandbox(Proof proof) {
+  private static Table describeSandbox(Proof proof) {
     return new Table(
         List.of(),
         List.of(

@@ -7,6 +7,7 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.server.document.HtmlRenderer;
 import io.raceproof.server.document.MarkdownRenderer;
 import io.raceproof.server.document.TextRenderer;
+import java.util.List;
 
 /** The formats of {@code raceproof show}. */
 public enum ReportFormat {
@@ -25,24 +26,26 @@ public enum ReportFormat {
     return mediaType + "; charset=utf-8";
   }
 
-  public String renderReport(FindingDetail detail) {
+  public String renderReport(FindingDetail detail, ShellCommands commands) {
     return switch (this) {
-      case TEXT -> TextRenderer.renderDocument(FindingReport.createDocument(detail));
-      case MARKDOWN -> MarkdownRenderer.renderDocument(FindingReport.createDocument(detail));
-      case HTML -> HtmlRenderer.renderDocument(FindingReport.createDocument(detail));
-      case JSON -> renderJson(detail);
+      case TEXT -> TextRenderer.renderDocument(FindingReport.createDocument(detail, commands));
+      case MARKDOWN ->
+          MarkdownRenderer.renderDocument(FindingReport.createDocument(detail, commands));
+      case HTML -> HtmlRenderer.renderDocument(FindingReport.createDocument(detail, commands));
+      case JSON -> renderJson(detail, commands);
     };
   }
 
   /** The fields of an element of {@code findings --json}, followed by the proof. */
-  private static String renderJson(FindingDetail detail) {
+  private static String renderJson(FindingDetail detail, ShellCommands commands) {
     ObjectNode report = Json.MAPPER.valueToTree(detail.finding());
     report.set("variants", Json.MAPPER.valueToTree(detail.variants()));
     Proof proof = detail.proof();
     report.set("proof", Json.MAPPER.valueToTree(proof));
     if (proof != null) {
-      report.put("usual_fix", UsualFixes.describeFix(proof.diagnosis().harm()));
-      report.put("rerun_command", FindingReport.formatRerunCommand(detail.finding()));
+      report.withObjectProperty("proof").remove(List.of("certificate", "reader_examples"));
+      report.put("usual_fix", FindingReport.getExplanation(proof).fix());
+      report.put("rerun_command", commands.formatRerun(detail.finding().id()));
     }
     return report.toPrettyString() + "\n";
   }

@@ -4,6 +4,7 @@ import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.server.document.Document;
 import io.raceproof.server.document.Document.Block;
 import io.raceproof.server.document.Document.Heading;
@@ -12,6 +13,7 @@ import io.raceproof.server.document.Labels;
 import io.raceproof.server.document.TextRenderer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +29,63 @@ public final class StatusReport {
   private StatusReport() {}
 
   public static String renderText(ClusterStatus status) {
-    String alerts =
-        status.alerts().stream().map(alert -> "ALERT: " + alert).collect(Collectors.joining("\n"));
-    return TextRenderer.renderDocument(
-        new Document(alerts.isEmpty() ? "No alerts." : alerts, listBlocks(status)));
+    String title =
+        Stream.concat(
+                Stream.of(summarizeCoverage(status)),
+                status.alerts().stream().map(alert -> "ALERT: " + alert))
+            .collect(Collectors.joining("\n"));
+    return TextRenderer.renderDocument(new Document(title, listBlocks(status)));
+  }
+
+  /** Returns a line such as {@code Watching 3 of 4 services. 1 alert.} */
+  public static String summarizeCoverage(ClusterStatus status) {
+    int alertCount = status.alerts().size();
+    return "Watching %d of %d %s. %s %s."
+        .formatted(
+            status.services().stream().filter(service -> service.problems().isEmpty()).count(),
+            status.services().size(),
+            status.services().size() == 1 ? "service" : "services",
+            alertCount == 0 ? "No" : Integer.toString(alertCount),
+            alertCount == 1 ? "alert" : "alerts");
+  }
+
+  /** Returns one row for each cause of unwatched services, and one for the watched services. */
+  private static Table describeServices(List<ServiceCoverage> services) {
+    Map<ServiceCoverage.Cause, List<String>> namesByCause =
+        new EnumMap<>(ServiceCoverage.Cause.class);
+    List<String> watchedNames = new ArrayList<>();
+    for (ServiceCoverage service : services) {
+      if (service.problems().isEmpty()) {
+        watchedNames.add(service.service());
+      }
+      for (ServiceCoverage.Problem problem : service.problems()) {
+        namesByCause
+            .computeIfAbsent(problem.cause(), unused -> new ArrayList<>())
+            .add(
+                problem.instanceCount() == service.instanceCount()
+                    ? service.service()
+                    : "%s (%d of %d instances)"
+                        .formatted(
+                            service.service(), problem.instanceCount(), service.instanceCount()));
+      }
+    }
+    List<List<String>> rows = new ArrayList<>();
+    namesByCause.forEach(
+        (cause, names) ->
+            rows.add(
+                List.of(
+                    String.join(", ", names),
+                    "No. " + cause.getDescription() + "; " + cause.getRemedy() + ".")));
+    if (!watchedNames.isEmpty()) {
+      rows.add(List.of(String.join(", ", watchedNames), "Yes."));
+    }
+    return new Table(List.of("services", "watched now"), rows);
   }
 
   /** Returns the sections that have rows. */
   public static List<Block> listBlocks(ClusterStatus status) {
     List<Block> blocks = new ArrayList<>();
+    addSection(blocks, "Services", describeServices(status.services()));
     addSection(
         blocks,
         "Windows",
@@ -51,7 +101,10 @@ public final class StatusReport {
             status.windows().defects(),
             defect ->
                 Arrays.asList(
-                    defect.service(), defect.startAt(), defect.endAt(), defect.description())));
+                    defect.service(),
+                    defect.startAt(),
+                    defect.endAt() == null ? "now" : defect.endAt(),
+                    defect.description())));
     Map<String, Long> ledger = status.events().toMap();
     addSection(
         blocks,
@@ -162,7 +215,8 @@ public final class StatusReport {
                         : " (" + Labels.formatName(emitter.retirementCause()) + ")"),
                 emitter.events().emitted(),
                 emitter.events().sampledOut(),
-                emitter.events().dropped() + (emitter.unsealedTail() ? " + unsealed tail" : "")));
+                emitter.events().dropped()
+                    + (emitter.unsealedTail() ? " + unknown (no clean exit)" : "")));
   }
 
   private static boolean hasMissingEvents(EmitterStatus emitter) {

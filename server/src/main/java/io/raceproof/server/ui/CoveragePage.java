@@ -26,17 +26,20 @@ public final class CoveragePage {
     HtmlRenderer renderer = new HtmlRenderer();
     return PageLayout.renderPage(
         "Coverage",
+        status,
         h1("Coverage"),
         PageLayout.renderAlerts(status.alerts()),
-        h2("Windows over time"),
-        renderChart(status.windows().recentSeconds()),
-        each(StatusReport.listBlocks(status), block -> block.renderWith(renderer)));
+        PageLayout.renderLive(
+            "coverage",
+            h2("Recording over time"),
+            renderChart(status.windows().recentSeconds()),
+            each(StatusReport.listBlocks(status), block -> block.renderWith(renderer))));
   }
 
   /** One bar per second, whose upper part is the share of incomplete windows. */
   private static DomContent renderChart(List<CollectorStatus.WindowSecond> seconds) {
     if (seconds.isEmpty()) {
-      return p("No window has been decided yet.");
+      return p("No second of traffic has been analyzed yet.");
     }
     long endSecond = seconds.get(seconds.size() - 1).epochSecond() + 1;
     long startSecond = endSecond - CHART_SECONDS;
@@ -67,7 +70,7 @@ public final class CoveragePage {
             .attr("preserveAspectRatio", "none"),
         div(
                 small(Instant.ofEpochSecond(startSecond).toString()),
-                small("blue: complete; orange: incomplete; blank: undecided"),
+                small("blue: fully recorded; orange: events are missing; blank: undecided"),
                 small(Instant.ofEpochSecond(endSecond).toString()))
             .withClass("axis"));
   }

@@ -6,15 +6,18 @@ import static j2html.TagCreator.nav;
 import static j2html.TagCreator.text;
 
 import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.server.document.HtmlRenderer;
 import io.raceproof.server.report.FindingReport;
+import io.raceproof.server.report.ShellCommands;
 import j2html.tags.DomContent;
 
 /** One finding's report, with a link to its bundle. */
 public final class FindingDetailPage {
   private FindingDetailPage() {}
 
-  public static String renderPage(FindingDetail detail) {
+  public static String renderPage(
+      FindingDetail detail, ShellCommands commands, ClusterStatus status) {
     DomContent download =
         detail.proof() == null
             ? text("")
@@ -23,6 +26,7 @@ public final class FindingDetailPage {
                 .withClass("download");
     return PageLayout.renderPage(
         detail.finding().summary(),
+        status,
         download,
         detail.variants().isEmpty()
             ? text("")
@@ -33,7 +37,7 @@ public final class FindingDetailPage {
                             .withHref("/findings/" + variant.id())
                             .withTitle(variant.summary())
                             .withCondClass(variant.id().equals(detail.finding().id()), "selected")))
-                .withClass("tabs"),
-        HtmlRenderer.renderContent(FindingReport.createDocument(detail)));
+                .withClasses("tabs", "variants"),
+        HtmlRenderer.renderContent(FindingReport.createDocument(detail, commands)));
   }
 }

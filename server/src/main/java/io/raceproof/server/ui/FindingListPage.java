@@ -2,6 +2,7 @@ package io.raceproof.server.ui;
 
 import static j2html.TagCreator.a;
 import static j2html.TagCreator.button;
+import static j2html.TagCreator.code;
 import static j2html.TagCreator.div;
 import static j2html.TagCreator.each;
 import static j2html.TagCreator.form;
@@ -24,17 +25,20 @@ import static j2html.TagCreator.tr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingKind;
 import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.server.document.Labels;
 import j2html.tags.DomContent;
 import java.net.URLEncoder;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The findings in one state. Reports and unproven candidates never share a list of tabs. */
@@ -48,17 +52,27 @@ public final class FindingListPage {
           FindingState.INCOMPLETE,
           FindingState.PENDING,
           FindingState.BENIGN,
-          FindingState.REFUTED);
+          FindingState.REFUTED,
+          FindingState.SUPPRESSED);
 
   private FindingListPage() {}
 
-  public static String renderPage(FindingQuery query, FindingPage page, List<String> alerts) {
+  /** Limits {@code query} to the kind of findings that its page lists. */
+  public static FindingQuery completeQuery(FindingQuery query) {
     FindingState state = query.state();
     if (state == null) {
       throw new IllegalArgumentException(
           "this page shows one state at a time; /api/v1/findings accepts state=all");
     }
-    boolean reports = REPORT_STATES.contains(state);
+    return state == FindingState.SUPPRESSED && query.kind() != null
+        ? query
+        : query.withKind(FindingKind.of(state));
+  }
+
+  /** {@code query} is a result of {@link #completeQuery}. */
+  public static String renderPage(FindingQuery query, FindingPage page, ClusterStatus status) {
+    FindingState state = Objects.requireNonNull(query.state());
+    boolean reports = query.kind() == FindingKind.REPORT;
     String pageTitle = reports ? "Reports" : "Unproven candidates";
     DomContent tabs =
         nav(each(
@@ -70,12 +84,13 @@ public final class FindingListPage {
             .withClass("tabs");
     return PageLayout.renderPage(
         pageTitle,
+        status,
         h1(pageTitle),
         p(
             reports
                 ? "A replay of the services' real builds has reproduced each confirmed race."
                 : "These are not reports: no replay has reproduced a harm for them."),
-        PageLayout.renderAlerts(alerts),
+        PageLayout.renderAlerts(status.alerts()),
         tabs,
         renderFilters(query, state),
         page.findings().isEmpty()
@@ -84,15 +99,15 @@ public final class FindingListPage {
   }
 
   private static DomContent renderFilters(FindingQuery query, FindingState state) {
-
     return form(
             input().withType("hidden").withName("state").withValue(Json.formatEnum(state)),
+            input().withType("hidden").withName("kind").withValue(Labels.formatName(query.kind())),
             label(
                 text("Text, key or owner"),
                 input().withType("search").withName("text").withValue(query.text())),
             label(text("Service"), input().withName("service").withValue(query.service())))
         .condWith(
-            REPORT_STATES.contains(state),
+            query.kind() == FindingKind.REPORT,
             label(text("Harm"), renderChoice("harm", Harm.values(), query.harm())),
             label(text("Severity"), renderChoice("severity", Severity.values(), query.severity())))
         .with(button("Filter"))
@@ -130,15 +145,7 @@ public final class FindingListPage {
                                 td(
                                     a(finding.summary()).withHref("/findings/" + finding.id()),
                                     small(finding.id())),
-                                finding.harm() == null
-                                    ? td(finding.reason())
-                                    : td(
-                                            text(Labels.formatName(finding.harm())),
-                                            small(
-                                                Labels.formatName(finding.severity())
-                                                    + " severity, "
-                                                    + Labels.formatName(finding.evidence())))
-                                        .withClass("compact"),
+                                reports ? renderHarm(finding) : renderReason(finding),
                                 td(String.join(", ", finding.services())),
                                 td(String.join(", ", finding.owners())),
                                 td(Long.toString(finding.occurrenceCount())),
@@ -146,6 +153,21 @@ public final class FindingListPage {
                                     .withClass("compact")))))
             .withId("findings"))
         .withClass("panel");
+  }
+
+  private static DomContent renderHarm(Finding finding) {
+    return td(
+            span(Labels.formatName(finding.severity()))
+                .withClasses("severity", Labels.formatName(finding.severity())),
+            text(" " + Labels.formatName(finding.harm())),
+            small(Labels.formatName(finding.evidence())))
+        .withClass("compact");
+  }
+
+  private static DomContent renderReason(Finding finding) {
+    return td(finding.getCause())
+        .condWith(
+            !finding.getRemedy().isEmpty(), small("To decide it:"), code(finding.getRemedy()));
   }
 
   private static DomContent renderPager(FindingQuery query, FindingState state, FindingPage page) {
@@ -161,9 +183,10 @@ public final class FindingListPage {
   }
 
   private static String formatUrl(FindingQuery query, FindingState state, int offset) {
-    return "/?state=%s&harm=%s&severity=%s&service=%s&text=%s&offset=%d"
+    return "/?state=%s&kind=%s&harm=%s&severity=%s&service=%s&text=%s&offset=%d"
         .formatted(
             Json.formatEnum(state),
+            Labels.formatName(query.kind()),
             query.harm() == null ? "" : Json.formatEnum(query.harm()),
             Labels.formatName(query.severity()),
             URLEncoder.encode(query.service(), UTF_8),

@@ -12,6 +12,7 @@ import io.raceproof.server.security.TokenKind;
 import io.raceproof.server.testing.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -81,6 +82,18 @@ class AccessControlTest {
 
     assertThat(getStatus(createBasicRequest(token))).isEqualTo(200);
     assertThat(getStatus(createBasicRequest(token.substring(1)))).isEqualTo(401);
+  }
+
+  @Test
+  void wrongTokenGetsAPageThatNamesTheRightOne() throws Exception {
+    assertThat(
+            client
+                .send(
+                    createBasicRequest("wrong").uri(URI.create(node.url + "/")).build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .body())
+        .contains("<h1>Access denied</h1>", "reader.token")
+        .doesNotContain("Watching");
   }
 
   @Test

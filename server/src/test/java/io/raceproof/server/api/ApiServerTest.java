@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpServer;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.server.rpc.ControlClient;
-import io.raceproof.server.rpc.NodeClient;
-import io.raceproof.server.security.TokenKind;
+import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.server.testing.SampleReports;
+import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -77,6 +74,26 @@ class ApiServerTest {
         .isEqualTo(SampleReports.createProof("stock:7"));
     assertThat(BundleFile.decodeBundle(bundle).candidate())
         .isEqualTo(SampleReports.createCandidate(1, "stock:7"));
+  }
+
+  @Test
+  void onlyTheBundleHoldsReaderExamples() throws Exception {
+    Proof proof =
+        SampleReports.createProof("wallet:1")
+            .withFetchedEvidence(
+                List.of(),
+                List.of(
+                    new ReaderExamples(
+                        List.of(), SampleReports.createCandidate(1, "wallet:1").traces())));
+    node.seeder.addVerdict("wallet:1", new Verdict.Confirmed(proof));
+    String id = getJson("/api/v1/findings?text=wallet").get(0).get("id").asText();
+
+    assertThat(
+            getJson("/api/v1/findings/" + id).get("proof").propertyStream().map(Map.Entry::getKey))
+        .contains("explanation", "schedule")
+        .doesNotContain("certificate", "reader_examples");
+    assertThat(node.seeder.store.getFinding(id).proof().readerExamples()).isEmpty();
+    assertThat(node.seeder.store.getBundle(id).proof()).isEqualTo(proof);
   }
 
   @Test
@@ -171,33 +188,24 @@ class ApiServerTest {
   void webhookIsSignedAndRetriedUntilAccepted() throws Exception {
     record Delivery(String timestamp, String signature, String body) {}
     List<Delivery> deliveries = new CopyOnWriteArrayList<>();
-    HttpServer receiver =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    receiver.createContext(
-        "/hook",
-        exchange -> {
-          deliveries.add(
-              new Delivery(
-                  exchange.getRequestHeaders().getFirst("Raceproof-Timestamp"),
-                  exchange.getRequestHeaders().getFirst("Raceproof-Signature"),
-                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-          exchange.sendResponseHeaders(deliveries.size() == 1 ? 500 : 200, -1);
-          exchange.close();
-        });
-    receiver.start();
-    try {
+    try (StubServer receiver =
+        new StubServer(
+            exchange -> {
+              deliveries.add(
+                  new Delivery(
+                      exchange.getRequestHeaders().getFirst("Raceproof-Timestamp"),
+                      exchange.getRequestHeaders().getFirst("Raceproof-Signature"),
+                      new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+              exchange.sendResponseHeaders(deliveries.size() == 1 ? 500 : 200, -1);
+            })) {
       node.seeder.addReport("<!channel>");
       Files.writeString(
           node.configurationFile,
-          "suppressions: [{keys: 'stock:*', reason: known}]\nwebhook: {secret: key, url: 'http://127.0.0.1:"
-              + receiver.getAddress().getPort()
+          "suppressions: [{keys: 'stock:*', reason: known}]\nwebhook: {secret: key, url: '"
+              + receiver.url
               + "/hook'}");
-      FindingStore store =
-          new ControlClient(new NodeClient(null, TokenKind.PEER), List.of(node.url), null)
-              .createProxy(FindingStore.class, TestNode.TIMEOUT);
+      FindingStore store = node.seeder.store;
       await().atMost(TestNode.TIMEOUT).until(() -> store.listUnannouncedFindings().isEmpty());
-    } finally {
-      receiver.stop(0);
     }
 
     assertThat(deliveries).hasSize(2);

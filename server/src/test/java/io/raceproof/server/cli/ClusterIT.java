@@ -21,12 +21,14 @@ import io.raceproof.protocol.io.Directories;
 import io.raceproof.server.local.ClusterPlan;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.testing.FindingSeeder;
+import io.raceproof.server.testing.Script;
 import io.raceproof.server.testing.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,7 @@ class ClusterIT {
     new FindingSeeder(credentials, getUrl(0), getUrl(1), getUrl(2)).addReport("stock:7");
     JsonNode reports = listFindings(1);
     assertThat(reports).hasSize(1);
+    assertRerunCommandExportsOverTls(reports.get(0).get("id").asText());
 
     killNode(layout, 0);
     Directories.deleteTree(directory.resolve("data/node-1"));
@@ -96,22 +99,39 @@ class ClusterIT {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("added.log").toFile())
             .start();
+    ConditionFactory whileAddedRuns =
+        await()
+            .atMost(TestNode.TIMEOUT)
+            .failFast(
+                () -> {
+                  assertThat(added.isAlive())
+                      .as("%s", Files.readString(directory.resolve("added.log")))
+                      .isTrue();
+                });
     try {
-      await().atMost(TestNode.TIMEOUT).untilAsserted(() -> runNodesCommand("promote", "added"));
+      whileAddedRuns.untilAsserted(() -> runNodesCommand("promote", "added"));
       runNodesCommand("drain", "node-2");
       killNode(restarted, 1);
-      await().atMost(TestNode.TIMEOUT).untilAsserted(() -> runNodesCommand("remove", "node-2"));
+      whileAddedRuns.untilAsserted(() -> runNodesCommand("remove", "node-2"));
       killNode(restarted, 2);
 
       // Neither remaining voter has a disk from the time of the report.
-      await()
-          .atMost(TestNode.TIMEOUT)
-          .untilAsserted(() -> assertThat(listFindings(4)).isEqualTo(reports));
+      whileAddedRuns.untilAsserted(() -> assertThat(listFindings(4)).isEqualTo(reports));
     } finally {
       added.destroyForcibly().waitFor();
     }
     script.readOutput("cluster", "stop", "--data-dir=data");
     assertThat(new ClusterPlan(directory, 3, basePort, null, List.of()).hasFreePorts()).isTrue();
+  }
+
+  private void assertRerunCommandExportsOverTls(String id) throws IOException {
+    Script.Result result =
+        script.runShell(
+            script
+                .readJson("show", id, "--json", "--api=" + getUrl(1), CREDENTIALS)
+                .get("rerun_command")
+                .asText());
+    assertThat(result.errors()).contains("replaying " + id + ".bundle");
   }
 
   private void assertEmitterIsAcknowledged(String collectorAddress) throws IOException {

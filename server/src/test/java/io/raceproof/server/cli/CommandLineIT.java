@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.server.local.Installation;
+import io.raceproof.server.testing.Script;
+import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,7 @@ class CommandLineIT {
       cluster | Missing required subcommand
       cluster start --config bad.yaml --data-dir data | bad.yaml:2: unknown key 'service'
       cluster stop --data-dir data | no cluster was started in data
+      replay missing.bundle | --config is required
       replay missing.bundle --config empty.yaml | missing.bundle: no such file
       replay bad.yaml --config empty.yaml | bad.yaml is not a usable bundle
       """)
@@ -44,6 +47,22 @@ class CommandLineIT {
     assertThat(result.errors()).contains(message).doesNotContain("\tat ");
     assertThat(result.output()).isEmpty();
     assertThat(result.status()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "status, 200, <html>",
+    "findings --json, 200, []",
+    "export rp-1 --output a.bundle, 200, ok",
+    "retry rp-1, 200, {}",
+    "show rp-1, 404, missing"
+  })
+  void unrelatedServerIsBadInput(String command, int status, String body) throws IOException {
+    try (StubServer server = new StubServer(status, body)) {
+      badInputExitsWithTwoAndNamesTheCause(
+          command + " --api " + server.url, server.url + " is not a Raceproof node");
+    }
+    assertThat(directory.resolve("a.bundle")).doesNotExist();
   }
 
   @Test

@@ -3,16 +3,14 @@ package io.raceproof.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;
@@ -43,24 +41,17 @@ class SilenceAnnouncerTest {
   @Test
   void announcesALastingSilenceUntilItIsAccepted() throws IOException {
     List<String> texts = new CopyOnWriteArrayList<>();
-    HttpServer receiver =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    receiver.createContext(
-        "/",
-        exchange -> {
-          texts.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("text").asText());
-          exchange.sendResponseHeaders(texts.size() == 1 ? 500 : 200, -1);
-          exchange.close();
-        });
-    receiver.start();
-    try {
-      URI url = URI.create("http://127.0.0.1:" + receiver.getAddress().getPort());
+    try (StubServer receiver =
+        new StubServer(
+            exchange -> {
+              texts.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("text").asText());
+              exchange.sendResponseHeaders(texts.size() == 1 ? 500 : 200, -1);
+            })) {
+      URI url = URI.create(receiver.url);
       runChecks(url, 3);
       assertThat(texts).isEmpty();
       assertThatThrownBy(() -> runChecks(url, 2)).hasMessageContaining("500");
       runChecks(url, 10);
-    } finally {
-      receiver.stop(0);
     }
     assertThat(texts)
         .hasSize(2)

@@ -3,6 +3,7 @@ package io.raceproof.server.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.finding.FindingDetail;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.server.testing.SampleReports;
 import java.io.ByteArrayInputStream;
@@ -14,18 +15,46 @@ import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 
 class ReportFormatTest {
+  private static final ShellCommands COMMANDS = ShellCommands.createRemote("https://node:7400");
+
+  @Test
+  void reportStartsWithTheHarmItsCodeAndItsFix() {
+    assertThat(
+            ReportFormat.TEXT.renderReport(SampleReports.createDetail("stock:7"), COMMANDS)
+                .split("== Outcomes", 2)[0])
+        .containsSubsequence(
+            "lost update", "high", "accepted wrongly", "Checkout.java:58", "Use DECRBY.")
+        .doesNotContain("Stock.java", "First seen");
+  }
+
+  @Test
+  void proofWithoutExplanationShowsItsMarkedSitesAndTheUsualFix() {
+    FindingDetail detail =
+        SampleReports.createDetail(SampleReports.createProof("stock:7", Severity.HIGH, null));
+
+    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS))
+        .containsSubsequence(
+            "== Code to change",
+            "Stock.java:31",
+            "Checkout.java:58",
+            "== Fix",
+            "INCRBY",
+            "== Outcomes")
+        .doesNotContain("Consequence");
+  }
+
   @Test
   void textShowsTheScheduleInColumnsAndTheOutcomesSideBySide() {
-    assertThat(ReportFormat.TEXT.renderReport(SampleReports.createDetail("stock:7")))
+    assertThat(ReportFormat.TEXT.renderReport(SampleReports.createDetail("stock:7"), COMMANDS))
         .startsWith("stock:7 ended at 9 instead of 7\n")
         .contains("1     [STALE READ] GET stock:7 -> 10\n        inventory Stock.java:31\n")
         .containsPattern("3 {40,}\\[LOST WRITE] SET stock:7 8 -> OK")
-        .containsPattern("Interleaved +A then B +B then A\n.*\nstock:7 +9 +7 +7")
+        .containsPattern("Interleaved +A then B +B then A\n.*\nstock:7 +9 \\[DIFFERS] +7 +7")
         .contains(
             "Checkout.reserveItem(Checkout.java:58)",
             "observed",
             "/v1/charges (reply borrowed",
-            "bin/raceproof replay rp-0123456789ab.bundle");
+            "raceproof replay rp-0123456789ab.bundle");
   }
 
   @Test
@@ -33,14 +62,16 @@ class ReportFormatTest {
     FindingDetail detail =
         SampleReports.createDetail(SampleReports.MARKUP + "\033[2J" + "\uD83D\uDED2".repeat(200));
 
-    assertThat(ReportFormat.TEXT.renderReport(detail))
+    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS))
         .doesNotContain("\033")
         .contains("\\u001b[2J");
-    assertThat(ReportFormat.MARKDOWN.renderReport(detail))
+    assertThat(ReportFormat.MARKDOWN.renderReport(detail, COMMANDS))
         .doesNotContain("<img", "[a](b)")
         .contains("\\[a\\](b)\\|\\`c\\`");
-    assertThat(ReportFormat.HTML.renderReport(detail))
-        .doesNotContain("<img", "http://", "https://")
+    assertThat(ReportFormat.HTML.renderReport(detail, COMMANDS))
+        .doesNotContain("<img", "http://")
+        .containsOnlyOnce("https://")
+        .contains("--api https://node:7400")
         .containsOnlyOnce("</script>");
   }
 

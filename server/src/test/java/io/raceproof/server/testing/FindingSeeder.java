@@ -1,10 +1,12 @@
 package io.raceproof.server.testing;
 
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Stores findings through the control RPC, acting as a collector and a sandbox worker. */
 public final class FindingSeeder {
+  public final FindingStore store;
   private final CandidateSink sink;
   private final ReplayQueue queue;
   private final AtomicLong signatures = new AtomicLong();
@@ -24,6 +27,7 @@ public final class FindingSeeder {
     ControlClient control =
         new ControlClient(
             new NodeClient(credentials, TokenKind.PEER), List.of(controllerUrls), null);
+    store = control.createProxy(FindingStore.class, TestNode.TIMEOUT);
     sink = control.createProxy(CandidateSink.class, TestNode.TIMEOUT);
     queue = control.createProxy(ReplayQueue.class, TestNode.TIMEOUT);
   }
@@ -33,8 +37,13 @@ public final class FindingSeeder {
   }
 
   public void addVerdict(String key, Verdict verdict) throws IOException {
-    sink.submitCandidate(
-        PackedCandidate.of(SampleReports.createCandidate(signatures.incrementAndGet(), key)));
+    addCandidate(key);
     queue.completeJob("test", queue.leaseJob("test", Set.of()).jobId(), verdict, ReplayInputs.NONE);
+  }
+
+  public void addCandidate(String key, MissingEvidence... missing) throws IOException {
+    sink.submitCandidate(
+        PackedCandidate.of(
+            SampleReports.createCandidate(signatures.incrementAndGet(), key, missing)));
   }
 }

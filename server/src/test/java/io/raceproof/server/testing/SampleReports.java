@@ -20,6 +20,7 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.Actor;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Explanation;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.finding.FindingState;
@@ -103,6 +104,14 @@ public final class SampleReports {
   }
 
   public static Proof createProof(String key) {
+    return createProof(
+        key,
+        Severity.HIGH,
+        new Explanation(
+            "A later checkout is accepted wrongly.", List.of(WRITE_SITE), "Use DECRBY."));
+  }
+
+  public static Proof createProof(String key, Severity severity, Explanation explanation) {
     List<ScheduleStep> schedule =
         List.of(
             new ScheduleStep(
@@ -140,11 +149,11 @@ public final class SampleReports {
     return new Proof(
         new Diagnosis(
             Harm.LOST_UPDATE,
-            Severity.HIGH,
+            severity,
             key + " ended at 9 instead of 7",
             List.of(key),
             List.of("cause of " + key)),
-        null,
+        explanation,
         null,
         Evidence.OBSERVED,
         List.of(
@@ -160,7 +169,10 @@ public final class SampleReports {
   }
 
   public static FindingDetail createDetail(String key) {
-    Proof proof = createProof(key);
+    return createDetail(createProof(key));
+  }
+
+  public static FindingDetail createDetail(Proof proof) {
     Instant seenAt = Instant.parse("2027-01-08T10:00:00Z");
     return new FindingDetail(
         new Finding(
@@ -171,7 +183,7 @@ public final class SampleReports {
             Severity.HIGH,
             Evidence.OBSERVED,
             proof.diagnosis().summary(),
-            List.of(key),
+            proof.diagnosis().resources(),
             proof.listServices(),
             List.of(),
             3,

@@ -5,20 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.io.LoopbackPorts;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.server.api.ApiServer;
+import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.config.LocalCatalog;
+import io.raceproof.server.rpc.ControlClient;
+import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.security.TokenKind;
 import io.raceproof.server.testing.SampleReports;
+import io.raceproof.server.testing.Script;
+import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -34,7 +55,7 @@ class WebUiIT {
 
   @BeforeAll
   static void startBrowser() throws IOException {
-    node = new TestNode(directory, null);
+    node = new TestNode(Files.createDirectory(directory.resolve("user's node")), null);
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
@@ -64,6 +85,26 @@ class WebUiIT {
     node.seeder.addReport(SampleReports.MARKUP);
     node.seeder.addVerdict(
         "cart:1", new Verdict.Inconclusive("the call is undeclared", "declare it"));
+    node.seeder.addVerdict(
+        "likes:1", new Verdict.Confirmed(SampleReports.createProof("likes:1", Severity.LOW, null)));
+    node.seeder.addVerdict("seat:1", new Verdict.Refuted("no schedule harms"));
+    node.seeder.addCandidate(
+        "price:1", new MissingEvidence(MissingEvidence.Cause.UNRECORDED_WRITE, 0, -1, -1, ""));
+    node.seeder.addReport("views:1");
+    node.seeder.addVerdict("views:2", new Verdict.Inconclusive("no reader is known", ""));
+    Files.writeString(
+        node.configurationFile,
+        "suppressions: [{keys: 'views:*', reason: approximate}]\n",
+        StandardOpenOption.APPEND);
+    await()
+        .atMost(TestNode.TIMEOUT)
+        .until(
+            () ->
+                node.seeder
+                        .store
+                        .listFindings(FindingQuery.ofState(FindingState.SUPPRESSED))
+                        .matchCount()
+                    == 2);
   }
 
   @AfterAll
@@ -76,7 +117,9 @@ class WebUiIT {
 
   @AfterEach
   void pageLoadedNoResourceAndLoggedNoError() {
-    assertThat(browser.executeScript("return performance.getEntriesByType('resource').length"))
+    assertThat(
+            browser.executeScript(
+                "return performance.getEntriesByType('resource').filter(entry => entry.name !== location.origin + '/coverage').length"))
         .isEqualTo(0L);
     assertThat(browser.manage().logs().get(LogType.BROWSER)).isEmpty();
   }
@@ -86,7 +129,7 @@ class WebUiIT {
     browser.get(node.url);
     waitForRowCount(FindingListPage.PAGE_SIZE);
     browser.findElement(By.linkText("Next")).click();
-    waitForRowCount(1);
+    waitForRowCount(2);
 
     browser.findElement(By.name("text")).sendKeys("STOCK:4\n");
 
@@ -104,14 +147,14 @@ class WebUiIT {
 
     waitForRowCount(1);
     assertThat(listTexts("main").get(0))
-        .contains("These are not reports", "the call is undeclared. To decide it: declare it");
+        .contains("These are not reports", "the call is undeclared\nTo decide it:\ndeclare it");
   }
 
   @Test
   void findingPageStepsThroughTheStoreAndKeepsMarkupAsText() {
     browser.get(node.url + "/?text=" + URLEncoder.encode(SampleReports.MARKUP, UTF_8));
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-    browser.get(browser.findElement(By.cssSelector("#findings a")).getDomProperty("href"));
+    followLink(By.cssSelector("#findings a"));
     assertThat(listTexts(".marked strong"))
         .containsExactly("STALE READ", "LOST WRITE", "HARMFUL WRITE");
 
@@ -131,6 +174,172 @@ class WebUiIT {
 
     assertThat(listTexts(".alerts li"))
         .contains("No emitter is sending events, so nothing is being watched.");
+  }
+
+  @Test
+  void listStartsWithSevereAndNewReports() {
+    browser.get(node.url + "/?limit=100");
+
+    assertThat(listTexts("#findings a"))
+        .map(summary -> summary.split(" ended", 2)[0])
+        .startsWith(SampleReports.MARKUP, "stock:49")
+        .endsWith("stock:0", "likes:1");
+  }
+
+  @Test
+  void serviceFilterAcceptsAPartOfANameAndAppliesToTabCounts() {
+    browser.get(node.url + "/?service=CHECK&severity=low");
+
+    assertThat(listTexts(".tabs a"))
+        .containsExactly("Confirmed (1)", "Fixed (0)", "Suppressed (0)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"confirmed, Reports, views:1", "inconclusive, Unproven candidates, views:2"})
+  void suppressedFindingStaysInItsSection(String state, String expectedTitle, String expectedKey) {
+    browser.get(node.url + "/?state=" + state);
+    followLink(By.linkText("Suppressed (1)"));
+
+    assertThat(listTexts("h1")).containsExactly(expectedTitle);
+    assertThat(listTexts("#findings a")).singleElement().asString().contains(expectedKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "incomplete, Attach the agent to every service",
+    "refuted, Nothing needs to change",
+    "inconclusive, declare it"
+  })
+  void candidatePageNamesItsCodeAndTheNextStep(String state, String expectedStep) {
+    openFirstFinding("state=" + state);
+
+    assertThat(listTexts("main").get(0))
+        .containsSubsequence("This is not a report", "Next step", expectedStep, "Checkout.java:58");
+  }
+
+  @Test
+  void pastedRerunCommandsExportAndReplayTheBundle() throws IOException {
+    openFirstFinding("text=stock:0");
+
+    Script.Result result = new Script(directory).runShell(listTexts("pre").get(0));
+
+    // The sample's services do not exist, so the replay cannot decide.
+    assertThat(result.output()).as(result.errors()).matches("(?s)rp-\\w+ INCONCLUSIVE: .*");
+  }
+
+  @Test
+  void outcomesMarkOnlyTheCellsThatDiffer() {
+    openFirstFinding("text=stock:0");
+
+    assertThat(listTexts("td.actual")).containsExactly("9");
+    assertThat(listTexts("td.expected")).containsExactly("7", "7");
+  }
+
+  @Test
+  void currentStepIsVisibleOnAPhone() {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 640, "deviceScaleFactor", 1, "mobile", true));
+    try {
+      openFirstFinding("text=stock:0");
+      for (String direction :
+          List.of("next", "next", "next", "next", "previous", "previous", "previous")) {
+        browser.findElement(By.id(direction + "-step")).click();
+        assertThat(
+                browser.executeScript(
+                    """
+                    const operation = document.querySelector('.current .operation');
+                    const box = operation.getBoundingClientRect();
+                    return [[box.left + 4, box.top + 4], [box.right - 4, box.bottom - 4]]
+                        .every(point => operation.contains(document.elementFromPoint(...point)));
+                    """))
+            .as(listTexts("#step-position").get(0))
+            .isEqualTo(true);
+      }
+      assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
+          .isEqualTo(360L);
+    } finally {
+      browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/findings/rp-0, Not found, no finding has the id rp-0",
+    "/api/v1/findings/rp-0/bundle, Not found, rp-0",
+    "/unknown, Not found, /unknown",
+    "/?state=done, Invalid request, unknown state"
+  })
+  void badAddressShowsAnErrorPage(String path, String expectedTitle, String expectedCause) {
+    assertErrorPage(node.url + path, expectedTitle, expectedCause);
+  }
+
+  @Test
+  void missingLeaderShowsAnErrorPage() throws IOException {
+    var address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), LoopbackPorts.findFreePort());
+    try (StubServer follower = new StubServer(503, "{\"error\": \"not the leader\"}");
+        ApiServer unused =
+            new ApiServer(
+                address,
+                null,
+                new ApiServer.Backend(
+                    new ControlClient(
+                        new NodeClient(null, TokenKind.PEER), List.of(follower.url), null),
+                    null,
+                    Optional::empty,
+                    keys -> List.of(),
+                    new ConfigurationSource(null, new LocalCatalog(directory.resolve("catalog"))),
+                    () -> true))) {
+      assertErrorPage(
+          "http://127.0.0.1:" + address.getPort(), "The cluster is unavailable", "no leader");
+    }
+  }
+
+  @Test
+  void openCoveragePageFollowsTheCluster(@TempDir Path nodeDirectory) throws IOException {
+    try (TestNode other = new TestNode(nodeDirectory, null)) {
+      browser.get(other.url + "/coverage");
+      waitForText("checkout\tNo. No running instance has the agent attached");
+
+      Files.writeString(other.configurationFile, "service: {}");
+
+      waitForText("The configuration is invalid on node");
+    }
+    waitForText("This page is out of date");
+    discardNetworkErrors();
+  }
+
+  private static void assertErrorPage(String url, String expectedTitle, String expectedCause) {
+    browser.get(url);
+    assertThat(listTexts("h1")).containsExactly(expectedTitle);
+    assertThat(listTexts("pre").get(0)).contains(expectedCause);
+    discardNetworkErrors();
+  }
+
+  private static void discardNetworkErrors() {
+    browser.get("about:blank");
+    assertThat(browser.manage().logs().get(LogType.BROWSER))
+        .allMatch(entry -> entry.getMessage().contains("Failed to load resource"));
+  }
+
+  private static void openFirstFinding(String query) {
+    browser.get(node.url + "/?" + query);
+    followLink(By.cssSelector("#findings a"));
+  }
+
+  private static void followLink(By locator) {
+    browser.get(browser.findElement(locator).getDomProperty("href"));
+  }
+
+  private static void waitForText(String expected) {
+    await()
+        .atMost(TestNode.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(browser.executeScript("return document.body.innerText"))
+                    .asString()
+                    .contains(expected));
   }
 
   private static void waitForRowCount(int expected) {

@@ -1,4 +1,4 @@
-package io.raceproof.server.cli;
+package io.raceproof.server.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,24 +8,26 @@ import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs {@code bin/raceproof} with its state in a test's directory. */
-record Script(Path root, Path directory) {
-  record Result(int status, String output, String errors) {}
+public record Script(Path root, Path directory) {
+  public record Result(int status, String output, String errors) {}
 
-  Script(Path directory) {
+  public Script(Path directory) {
     this(Path.of(System.getProperty("raceproof.root")), directory);
   }
 
-  ProcessBuilder createProcess(String... arguments) {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                Stream.concat(
-                        Stream.of(root.resolve("bin/raceproof").toString()), Stream.of(arguments))
-                    .toList())
-            .directory(directory.toFile());
+  public ProcessBuilder createProcess(String... arguments) {
+    return prepareProcess(
+        Stream.concat(Stream.of(root.resolve("bin/raceproof").toString()), Stream.of(arguments))
+            .toList());
+  }
+
+  private ProcessBuilder prepareProcess(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder
         .environment()
         .putAll(
@@ -39,21 +41,29 @@ record Script(Path root, Path directory) {
     return builder;
   }
 
-  Result runCommand(String... arguments) throws IOException {
+  public Result runCommand(String... arguments) throws IOException {
+    return runProcess(createProcess(arguments));
+  }
+
+  public Result runShell(String commands) throws IOException {
+    return runProcess(prepareProcess(List.of("sh", "-c", commands)));
+  }
+
+  private Result runProcess(ProcessBuilder builder) throws IOException {
     Path errorFile = Files.createTempFile(directory, "stderr", ".log");
-    Process process = createProcess(arguments).redirectError(errorFile.toFile()).start();
+    Process process = builder.redirectError(errorFile.toFile()).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Result(process.onExit().join().exitValue(), output, Files.readString(errorFile));
   }
 
   /** Runs a command that must succeed, and returns its output. */
-  String readOutput(String... arguments) throws IOException {
+  public String readOutput(String... arguments) throws IOException {
     Result result = runCommand(arguments);
     assertThat(result.status()).as(result.errors()).isZero();
     return result.output();
   }
 
-  JsonNode readJson(String... arguments) throws IOException {
+  public JsonNode readJson(String... arguments) throws IOException {
     return Json.MAPPER.readTree(readOutput(arguments));
   }
 }

@@ -1,0 +1,51 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.status.ServiceCoverage;
+import io.raceproof.protocol.status.ServiceCoverage.Cause;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** One alert for an invalid configuration, and one for each cause of unwatched services. */
+final class CoverageAlerts {
+  private static final int MAX_NAME_COUNT = 5;
+
+  private CoverageAlerts() {}
+
+  static List<String> listAlerts(List<NodeReport> reports, List<ServiceCoverage> services) {
+    List<String> alerts = new ArrayList<>();
+    List<String> nodeIds =
+        reports.stream()
+            .filter(NodeReport::configurationInvalid)
+            .map(report -> report.member().id())
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      alerts.add(
+          "The configuration is invalid on %s, so the previous one still applies; `raceproof doctor --config FILE` names the error."
+              .formatted(joinNames(nodeIds)));
+    }
+    // Silence and sampling have the emitters' and the nodes' alerts.
+    for (Cause cause : EnumSet.complementOf(EnumSet.of(Cause.SILENT, Cause.SAMPLING))) {
+      List<String> names =
+          services.stream()
+              .filter(
+                  service ->
+                      service.problems().stream().anyMatch(problem -> problem.cause() == cause))
+              .map(ServiceCoverage::service)
+              .toList();
+      if (!names.isEmpty()) {
+        alerts.add(
+            "%s (%s); %s.".formatted(cause.getDescription(), joinNames(names), cause.getRemedy()));
+      }
+    }
+    return alerts;
+  }
+
+  private static String joinNames(List<String> names) {
+    int omittedCount = names.size() - MAX_NAME_COUNT;
+    return names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(", "))
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
+  }
+}

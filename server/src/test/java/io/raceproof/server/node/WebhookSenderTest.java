@@ -1,0 +1,58 @@
+package io.raceproof.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.testing.StubServer;
+import io.raceproof.server.testing.TestNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WebhookSenderTest {
+  private static final Instant START = Instant.parse("2027-01-08T00:00:00Z");
+
+  @ParameterizedTest
+  @CsvSource({"30, 31000", "'Fri, 08 Jan 2027 00:00:20 GMT', 20000", "malformed, 2000"})
+  void postsOncePerSecondAndWaitsForRetryAfter(
+      String retryAfter, long expectedResumeMillis, @TempDir Path directory) throws IOException {
+    AtomicLong elapsedMillis = new AtomicLong();
+    List<Long> postMillis = new CopyOnWriteArrayList<>();
+    try (TestNode node = new TestNode(directory, null);
+        StubServer receiver =
+            new StubServer(
+                exchange -> {
+                  postMillis.add(elapsedMillis.get());
+                  boolean limited = postMillis.size() == 2;
+                  if (limited) {
+                    exchange.getResponseHeaders().add("Retry-After", retryAfter);
+                  }
+                  exchange.sendResponseHeaders(limited ? 429 : 200, -1);
+                })) {
+      for (String key : List.of("stock:1", "cart:1", "wallet:1")) {
+        node.seeder.addReport(key);
+      }
+      FindingStore store = node.seeder.store;
+      var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
+      WebhookSender sender =
+          new WebhookSender(node.url, () -> START.plusMillis(elapsedMillis.get()));
+
+      do {
+        sender.announceFindings(webhook, store);
+      } while (elapsedMillis.addAndGet(500) < 40_000);
+
+      assertThat(postMillis)
+          .containsExactly(0L, 1000L, expectedResumeMillis, expectedResumeMillis + 1000);
+      assertThat(store.listUnannouncedFindings()).isEmpty();
+    }
+  }
+}
