@@ -34,6 +34,20 @@
       <artifactId>raceproof-agent</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Orders a parallel build: tests run bin/fleet. -->
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-fleet</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>com.mysql</groupId>
       <artifactId>mysql-connector-j</artifactId>

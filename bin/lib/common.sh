@@ -46,6 +46,13 @@ require_redis() {
   command -v valkey-server >/dev/null || require_program redis-server redis-server redis-server
 }
 
+# Succeeds if rabbitmq-server is on PATH afterwards. Installing Debian's package would start a service.
+install_rabbitmq() {
+  # Debian's wrapper in /usr/sbin changes the user, which loses access to the data directory.
+  PATH=/usr/lib/rabbitmq/bin:$PATH
+  command -v rabbitmq-server >/dev/null || install_conda_package rabbitmq-server >&2
+}
+
 # require_sql_server postgresql|mariadb|mysql: puts the server and its client on PATH.
 require_sql_server() {
   case ${1,,} in

@@ -96,6 +96,7 @@ class FleetAuditIT {
         "the last service has started",
         TIMEOUT,
         () -> {
+          assertThat(process.isAlive()).as("bin/fleet is running").isTrue();
           String[] logFiles = directory.resolve("data/logs").toFile().list();
           return logFiles != null && logFiles.length == 5 && process.children().count() == 5;
         });

@@ -18,6 +18,9 @@ import java.util.List;
  * after its own.
  */
 public final class LocalServers {
+  /** Debian's wrapper in /usr/sbin changes the user, which loses access to the data directory. */
+  private static final Path DEBIAN_RABBIT_SCRIPT = Path.of("/usr/lib/rabbitmq/bin/rabbitmq-server");
+
   private LocalServers() {}
 
   /** Each is a main class with its arguments. */
@@ -72,7 +75,9 @@ public final class LocalServers {
         "RABBITMQ_LOG_BASE=" + directory,
         "RABBITMQ_ENABLED_PLUGINS_FILE=" + directory.resolve("plugins"),
         "RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS=+S 2 -kernel inet_dist_use_interface {127,0,0,1}",
-        "rabbitmq-server");
+        Files.isExecutable(DEBIAN_RABBIT_SCRIPT)
+            ? DEBIAN_RABBIT_SCRIPT.toString()
+            : "rabbitmq-server");
   }
 
   public static SqlIdentity createIdentity(String product) {

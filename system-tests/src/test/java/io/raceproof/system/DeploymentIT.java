@@ -1,7 +1,6 @@
 package io.raceproof.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.example.deployed.DeployedShop;
@@ -55,7 +54,7 @@ class DeploymentIT extends ServiceFixture {
     startService(configuration);
     startInstrumented("ledger", listArguments("ledger", ledgerPort, redisPort));
     startInstrumented("texts", listArguments("texts", textsPort, 0));
-    List.of(redisPort, ledgerPort, textsPort).forEach(ServiceFixture::waitForPort);
+    List.of(redisPort, ledgerPort, textsPort).forEach(this::waitForPort);
     List.of("safe/1", "charge/2", "refund/3", "earn/4711").forEach(this::sendTwice);
 
     waitForFindings(
@@ -195,8 +194,7 @@ class DeploymentIT extends ServiceFixture {
   }
 
   private void waitForFindings(ThrowingConsumer<JsonNode> assertion) {
-    await()
-        .atMost(TIMEOUT)
+    awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(() -> assertion.accept(listFindings()));
   }

@@ -1,5 +1,7 @@
 package io.raceproof.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,11 +14,11 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,13 +33,14 @@ public abstract class ServiceFixture {
       List.of(JdkTools.getPath("java"), "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   protected static final String CLASS_PATH = System.getProperty("java.class.path");
 
-  private final int basePort =
-      Integer.getInteger("test.base.port", 20_000 + 110 * ThreadLocalRandom.current().nextInt(100));
+  private final PortRange ports = PortRange.reserveRange();
+  private final int basePort = ports.getBasePort();
 
   /** The nine ports after it are free for the test's other servers. */
   protected final int servicePort = basePort + 100;
 
-  private final List<Process> processes = new ArrayList<>();
+  private final Map<Process, Path> logFiles = new ConcurrentHashMap<>();
+  private final Map<Path, ProcessHandle> nodesByLogFile = new ConcurrentHashMap<>();
   private String collectorAddress;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -48,8 +51,16 @@ public abstract class ServiceFixture {
 
   @AfterEach
   protected final void stopProcesses() throws IOException {
-    processes.stream().flatMap(Process::descendants).forEach(ProcessHandle::destroyForcibly);
-    processes.forEach(Commands::killProcess);
+    logFiles.keySet().stream()
+        .flatMap(Process::descendants)
+        .forEach(ProcessHandle::destroyForcibly);
+    logFiles.keySet().forEach(Commands::killProcess);
+    stopCluster();
+    ports.close();
+  }
+
+  protected final void stopCluster() throws IOException {
+    nodesByLogFile.clear();
     getExitStatus("cluster", "stop", "--data-dir", directory.resolve("cluster"));
   }
 
@@ -65,6 +76,13 @@ public abstract class ServiceFixture {
   }
 
   protected final void startService(Path configuration) throws IOException {
+    startCluster(configuration);
+    waitForDependencies();
+    startInstrumented("scenarios", listArguments());
+    waitForPort(servicePort);
+  }
+
+  protected final void startCluster(Path configuration) throws IOException {
     JsonNode cluster =
         runRaceproof(
             "cluster",
@@ -74,10 +92,12 @@ public abstract class ServiceFixture {
             "--data-dir=" + directory.resolve("cluster"),
             "--base-port=" + basePort,
             "--sandbox-slots=2");
-    waitForDependencies();
     collectorAddress = cluster.required("collectors").get(0).asText();
-    startInstrumented("scenarios", listArguments());
-    waitForPort(servicePort);
+    for (JsonNode node : cluster.required("nodes")) {
+      nodesByLogFile.put(
+          directory.resolve("cluster/" + node.required("id").asText() + ".log"),
+          ProcessHandle.of(node.required("pid").asLong()).orElseThrow());
+    }
   }
 
   /** Starts a service that reports to the running cluster. */
@@ -103,16 +123,33 @@ public abstract class ServiceFixture {
     return runRaceproof("findings", "--state=all", "--json", getApiOption());
   }
 
-  protected static void waitForPort(int port) {
-    await()
-        .atMost(TIMEOUT)
+  /** Starts a wait that fails with a server's log as soon as that server exits. */
+  protected final ConditionFactory awaitWhileRunning() {
+    return await().atMost(TIMEOUT).failFast(this::requireRunning);
+  }
+
+  private void requireRunning() {
+    logFiles.forEach((process, logFile) -> requireAlive(process.isAlive(), logFile));
+    // A node that nothing has reaped is alive, but has no command.
+    nodesByLogFile.forEach(
+        (logFile, node) -> requireAlive(node.info().command().isPresent(), logFile));
+  }
+
+  private static void requireAlive(boolean alive, Path logFile) {
+    assertThat(alive)
+        .withFailMessage(
+            () -> "a server exited; " + logFile + " holds:\n" + contentOf(logFile.toFile()))
+        .isTrue();
+  }
+
+  protected final void waitForPort(int port) {
+    awaitWhileRunning()
         .ignoreExceptions()
         .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
   }
 
   protected final int getExitStatus(Object... arguments) throws IOException {
-    return Commands.awaitExit(
-        startProcess("raceproof", Release.getCurrent().getScript(), List.of(arguments)));
+    return runProcess("raceproof", Release.getCurrent().getScript(), List.of(arguments));
   }
 
   protected final JsonNode runRaceproof(Object... arguments) throws IOException {
@@ -124,10 +161,17 @@ public abstract class ServiceFixture {
     return Json.MAPPER.readTree(process.getInputStream());
   }
 
+  /** Starts a server that must run until the test ends. */
   protected final Process startProcess(String name, Object... words) throws IOException {
-    Process process =
-        Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log"));
-    processes.add(process);
+    Path logFile = directory.resolve(name + ".log");
+    Process process = Commands.startProcess(Commands.buildProcess(words), logFile);
+    logFiles.put(process, logFile);
     return process;
+  }
+
+  /** Returns the exit status. */
+  protected final int runProcess(String name, Object... words) throws IOException {
+    return Commands.awaitExit(
+        Commands.startProcess(Commands.buildProcess(words), directory.resolve(name + ".log")));
   }
 }

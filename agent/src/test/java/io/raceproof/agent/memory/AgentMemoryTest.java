@@ -54,12 +54,16 @@ class AgentMemoryTest {
     table.addValue(new Object(), "task", 1000);
     assertThat(budget.getUsedBytes()).isGreaterThan(3000);
 
-    await()
-        .until(
-            () -> {
-              collectGarbage();
-              return budget.getUsedBytes() == 7;
-            });
+    try {
+      await()
+          .until(
+              () -> {
+                collectGarbage();
+                return budget.getUsedBytes() == 7;
+              });
+    } finally {
+      Reference.reachabilityFence(live);
+    }
     assertThat(discarded).containsExactly("task");
   }
 

@@ -19,9 +19,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.awaitility.core.ConditionTimeoutException;
+import org.awaitility.core.TerminalFailureException;
 
 /**
  * A child JVM that runs a test application under the shaded agent, with a collector of its own. The
@@ -163,11 +166,20 @@ public final class InstrumentedJvm implements AutoCloseable {
   }
 
   private void waitUntil(String description, Callable<Boolean> condition) {
+    // The last batch of a process that has exited may still be in transit.
+    var drained =
+        process
+            .onExit()
+            .thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
     try {
-      await().atMost(TIMEOUT).pollInterval(POLL_INTERVAL).until(condition);
-    } catch (ConditionTimeoutException timeout) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(POLL_INTERVAL)
+          .failFast("the application exited", drained::isDone)
+          .until(condition);
+    } catch (ConditionTimeoutException | TerminalFailureException failure) {
       throw new AssertionError(
-          "timed out waiting for " + description + "; output:\n" + getOutput(), timeout);
+          "failed to wait for " + description + "; output:\n" + getOutput(), failure);
     }
   }
 

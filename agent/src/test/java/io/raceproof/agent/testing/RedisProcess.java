@@ -1,5 +1,6 @@
 package io.raceproof.agent.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raceproof.protocol.io.LoopbackPorts;
@@ -30,10 +31,15 @@ public final class RedisProcess implements AutoCloseable {
                 "--requirepass",
                 PASSWORD)
             .directory(directory.toFile())
+            .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
     await()
         .atMost(Duration.ofSeconds(60))
+        .failFast(
+            () -> {
+              assertThat(process.isAlive()).as("%s", Files.readString(log)).isTrue();
+            })
         .until(() -> Files.readString(log).contains("Ready to accept"));
   }
 

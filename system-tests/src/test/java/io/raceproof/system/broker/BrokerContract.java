@@ -1,7 +1,6 @@
 package io.raceproof.system.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.finding.BundleFile;
@@ -44,8 +43,7 @@ abstract class BrokerContract extends ServiceFixture {
     startService(writeConfiguration("cluster", Map.of()));
     sendTraffic();
 
-    await()
-        .atMost(TIMEOUT)
+    awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(2))
         .untilAsserted(
             () -> {

@@ -1,7 +1,6 @@
 package io.raceproof.system.broker;
 
 import com.example.broker.KafkaScenarios;
-import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.system.LocalServers;
 import java.io.IOException;
 
@@ -13,7 +12,7 @@ class KafkaReplayIT extends BrokerContract {
   @Override
   void startBroker() throws IOException {
     LocalServers.KafkaCommands commands = LocalServers.configureKafka(directory, brokerPort, "");
-    Commands.awaitExit(startProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.format()));
+    runProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.format());
     startProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.start());
   }
 }

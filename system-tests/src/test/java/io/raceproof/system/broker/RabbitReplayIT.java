@@ -3,7 +3,6 @@ package io.raceproof.system.broker;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.example.broker.RabbitScenarios;
-import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.system.LocalServers;
 import java.io.IOException;
 
@@ -15,7 +14,7 @@ class RabbitReplayIT extends BrokerContract {
   @Override
   void startBroker() throws IOException {
     assumeTrue(
-        Commands.awaitExit(startProcess("rabbitmq", "sh", "-c", "command -v rabbitmq-server")) == 0,
+        runProcess("rabbitmq", "sh", "-c", "command -v rabbitmq-server") == 0,
         "rabbitmq-server is not on PATH");
     startProcess("epmd", LocalServers.buildEpmdCommand(brokerPort));
     waitForPort(LocalServers.getEpmdPort(brokerPort));

@@ -1,7 +1,6 @@
 package io.raceproof.system.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.system.ServiceFixture;
@@ -36,8 +35,7 @@ abstract class ScenarioContract extends ServiceFixture {
     waitForPort(redisPort);
     startServices();
 
-    await()
-        .atMost(TIMEOUT)
+    awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
             () -> {

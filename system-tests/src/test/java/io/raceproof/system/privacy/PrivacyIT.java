@@ -2,7 +2,6 @@ package io.raceproof.system.privacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.example.privacy.MemberService;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,13 +76,10 @@ class PrivacyIT extends ServiceFixture {
         sendMemberTraffic();
       }
 
-      await()
-          .atMost(TIMEOUT)
-          .pollInterval(Duration.ofSeconds(2))
-          .untilAsserted(this::checkFindings);
+      awaitWhileRunning().pollInterval(Duration.ofSeconds(2)).untilAsserted(this::checkFindings);
       List<String> ids =
           listReports().stream().map(report -> report.required("id").asText()).toList();
-      await().atMost(TIMEOUT).until(() -> webhookBodies.size() >= ids.size());
+      awaitWhileRunning().until(() -> webhookBodies.size() >= ids.size());
       checkExports(ids);
       checkStoredFiles();
       checkDeletion(ids.get(0));

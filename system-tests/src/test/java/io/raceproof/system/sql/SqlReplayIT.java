@@ -1,7 +1,6 @@
 package io.raceproof.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.example.sql.OrderFlow;
 import com.example.sql.OrderService;
@@ -50,8 +49,7 @@ class SqlReplayIT extends ServiceFixture {
           sendRequests(flow + "/change/" + id, 2);
         }
       }
-      await()
-          .atMost(TIMEOUT)
+      awaitWhileRunning()
           .pollInterval(Duration.ofSeconds(2))
           .untilAsserted(() -> checkFindings(listFindings()));
     }

@@ -47,8 +47,7 @@ class RedisTopologyIT extends VerdictFixture {
             HOST,
             "" + (servicePort + 5),
             "" + (servicePort + 7));
-        await()
-            .atMost(TIMEOUT)
+        awaitWhileRunning()
             .until(
                 () ->
                     Stream.of(firstNode, secondNode)
@@ -85,10 +84,8 @@ class RedisTopologyIT extends VerdictFixture {
     source.clusterSetSlotNode(slot, target.clusterMyId());
   }
 
-  private static void waitForReplication(Jedis replica) {
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> replica.info("replication").contains("master_link_status:up"));
+  private void waitForReplication(Jedis replica) {
+    awaitWhileRunning().until(() -> replica.info("replication").contains("master_link_status:up"));
   }
 
   private Jedis startClusterNode(int portOffset) throws IOException {

@@ -2,10 +2,8 @@ package io.raceproof.system.store;
 
 import static io.raceproof.stores.sql.server.ServerProcess.findProgram;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.example.deployed.SqlTopologies;
-import io.raceproof.faulttest.cluster.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,15 +169,12 @@ class SqlTopologyIT extends VerdictFixture {
   }
 
   private void runProgram(Object... words) throws IOException {
-    assertThat(Commands.awaitExit(startProcess("sql", words)))
-        .as("see %s", directory.resolve("sql.log"))
-        .isZero();
+    assertThat(runProcess("sql", words)).as("see %s", directory.resolve("sql.log")).isZero();
   }
 
-  private static void executeStatements(String url, List<String> statements) throws SQLException {
+  private void executeStatements(String url, List<String> statements) throws SQLException {
     try (Connection connection =
-            await()
-                .atMost(TIMEOUT)
+            awaitWhileRunning()
                 .ignoreExceptions()
                 .until(() -> DriverManager.getConnection(url, "root", ""), Objects::nonNull);
         Statement statement = connection.createStatement()) {

@@ -1,7 +1,6 @@
 package io.raceproof.system.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.system.ServiceFixture;
@@ -49,8 +48,7 @@ abstract class VerdictFixture extends ServiceFixture {
    * Waits until exactly {@code bugs} are confirmed, and each twin has the state {@code twinState}.
    */
   final void waitForVerdicts(List<String> bugs, List<String> twins, String twinState) {
-    await()
-        .atMost(TIMEOUT)
+    awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
             () -> {

@@ -1,0 +1,150 @@
+package io.raceproof.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.example.broker.RedisScenarios;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.protocol.status.ServiceCoverage;
+import io.raceproof.protocol.status.WindowStatus;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What {@code status} says about a real service under the agent. */
+class CoverageIT extends ServiceFixture {
+  private final int redisPort = servicePort + 1;
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of(
+        "-Draceproof.kill.switch=" + getKillSwitch(),
+        "-cp",
+        CLASS_PATH,
+        RedisScenarios.class.getName(),
+        redisPort,
+        servicePort);
+  }
+
+  @Test
+  void statusSaysWhetherTheServiceIsWatched() throws Exception {
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    Path configuration = writeConfiguration("cluster", Map.of());
+    startCluster(configuration);
+    waitForProblem(ServiceCoverage.Cause.NO_AGENT);
+
+    Files.createFile(getKillSwitch());
+    startInstrumented("scenarios", listArguments());
+    waitForPort(servicePort);
+    waitForProblem(ServiceCoverage.Cause.KILL_SWITCH);
+
+    Files.delete(getKillSwitch());
+    waitUntilWatched();
+
+    Files.createFile(getKillSwitch());
+    waitForProblem(ServiceCoverage.Cause.KILL_SWITCH);
+    assertThat(fetchStatus().windows().defects())
+        .singleElement()
+        .satisfies(defect -> assertThat(defect.description()).contains("disabled"));
+  }
+
+  @Test
+  void healthyOrRestartedClusterShowsNoMissingEvidence() throws Exception {
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    Path configuration = writeConfiguration("cluster", Map.of());
+    startService(configuration);
+    waitUntilWatched();
+
+    assertThat(collectDefects()).isEmpty();
+
+    stopCluster();
+    startCluster(configuration);
+
+    // Batches that wait for a slow restart really are late.
+    assertThat(collectDefects())
+        .allMatch(
+            description ->
+                description.contains("deadline") || description.contains("has not sealed"));
+  }
+
+  /** Sends requests until the cluster has decided the next 10 seconds. */
+  private Set<String> collectDefects() {
+    long endSecond = Instant.now().getEpochSecond() + 10;
+    Set<String> descriptions = new HashSet<>();
+    awaitWhileRunning()
+        .until(
+            () -> {
+              sendRequest();
+              WindowStatus windows = fetchStatus().windows();
+              assertThat(windows.defects())
+                  .map(WindowStatus.Defect::description)
+                  .doesNotHaveDuplicates();
+              windows.defects().forEach(defect -> descriptions.add(defect.description()));
+              return windows.recentSeconds().stream()
+                  .anyMatch(second -> second.epochSecond() > endSecond);
+            });
+    return descriptions;
+  }
+
+  @Test
+  void waitFailsWithTheLogOfAServerThatExits() throws IOException {
+    startProcess("redis", "redis-server", "--no-such-option");
+
+    assertThatThrownBy(() -> waitForPort(redisPort)).hasMessageContaining("no-such-option");
+  }
+
+  private void waitUntilWatched() {
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              sendRequest();
+              ClusterStatus status = fetchStatus();
+              assertThat(status.services())
+                  .containsExactly(new ServiceCoverage("scenarios", 1, List.of()));
+              assertThat(status.alerts()).isEmpty();
+            });
+  }
+
+  private void waitForProblem(ServiceCoverage.Cause expected) {
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              ClusterStatus status = fetchStatus();
+              assertThat(status.services())
+                  .flatMap(ServiceCoverage::problems)
+                  .map(ServiceCoverage.Problem::cause)
+                  .containsExactly(expected);
+              assertThat(status.alerts())
+                  .anyMatch(alert -> alert.startsWith(expected.getDescription() + " (scenarios)"));
+            });
+  }
+
+  private void sendRequest() throws Exception {
+    URI uri =
+        URI.create("http://127.0.0.1:" + servicePort + "/" + RedisScenarios.TWINS.get(0) + "/1000");
+    client.send(
+        HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build(),
+        HttpResponse.BodyHandlers.discarding());
+  }
+
+  private ClusterStatus fetchStatus() throws IOException {
+    return Json.MAPPER.treeToValue(
+        runRaceproof("status", "--json", getApiOption()), ClusterStatus.class);
+  }
+
+  private Path getKillSwitch() {
+    return directory.resolve("off");
+  }
+}
