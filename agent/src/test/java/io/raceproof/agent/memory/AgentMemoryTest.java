@@ -54,16 +54,12 @@ class AgentMemoryTest {
     table.addValue(new Object(), "task", 1000);
     assertThat(budget.getUsedBytes()).isGreaterThan(3000);
 
-    try {
-      await()
-          .until(
-              () -> {
-                collectGarbage();
-                return budget.getUsedBytes() == 7;
-              });
-    } finally {
-      Reference.reachabilityFence(live);
-    }
+    await()
+        .until(
+            () -> {
+              collectGarbage();
+              return budget.getUsedBytes() == 7;
+            });
     assertThat(discarded).containsExactly("task");
   }
 
