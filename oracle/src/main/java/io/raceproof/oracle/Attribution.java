@@ -37,12 +37,7 @@ record Attribution(Comparison comparison, Violation violation) {
         streamCounterfactuals()
             .distinct()
             .flatMap(
-                subject ->
-                    comparison
-                        .getContext()
-                        .observer()
-                        .observeMasked(Experiment.of(subject))
-                        .stream())
+                subject -> comparison.getObserver().observeMasked(Experiment.of(subject)).stream())
             .filter(this::isClean)
             .findFirst();
     if (counterfactual.isEmpty()) {
@@ -73,7 +68,7 @@ record Attribution(Comparison comparison, Violation violation) {
             violation.kind().getFix() + describeLocks()),
         new Certificate(
             comparison.getContext().declarations(),
-            comparison.getContext().trial().seed(),
+            comparison.getTrial().seed(),
             comparison.streamSerialRuns().map(Observation::getRun).toList(),
             isReversal() ? List.of(getEdge().target().getActor(), getEdge().getActor()) : List.of(),
             comparison.getSuspect().getRun(),
@@ -98,13 +93,14 @@ record Attribution(Comparison comparison, Violation violation) {
     Predicate<Observation> equalCells =
         run -> violation.cells().stream().allMatch(cell -> run.agreesOn(cell, counterfactual));
     boolean otherPath =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .anyMatch(
                 actor ->
                     counterfactual
                         .getBehavior(actor)
                         .omitsActionOf(comparison.getSuspect().getBehavior(actor)));
-    return comparison.listFullRuns().stream().anyMatch(equalCells)
+    return comparison.streamFullRuns().anyMatch(equalCells)
         && (otherPath || !equalCells.test(comparison.getSuspect()));
   }
 
@@ -239,7 +235,8 @@ record Attribution(Comparison comparison, Violation violation) {
                               : Certificate.Difference.Kind.KEY,
                           entry.key().key(),
                           findFieldName(cell))));
-      Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())
+      comparison
+          .streamAllRuns()
           .forEach(
               run ->
                   OutsideCall.selectAccepted(run.getCalls()).stream()
@@ -275,9 +272,9 @@ record Attribution(Comparison comparison, Violation violation) {
   }
 
   private String describeLocks() {
-    Event read = getEdge().source().step().event();
+    Event read = getEdge().source().getEvent();
     Event end = comparison.getSuspect().getRun().steps().get(getEdge().endIndex()).event();
-    Event other = getEdge().target().step().event();
+    Event other = getEdge().target().getEvent();
     if (isReversal()) {
       return "";
     }

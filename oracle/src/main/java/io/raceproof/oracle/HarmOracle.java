@@ -253,15 +253,16 @@ public final class HarmOracle {
     }
     List<Cell> business = comparison.findEvidence(this::isBusiness);
     List<Cell> cells = business.isEmpty() ? comparison.findEvidence(Cell::isState) : business;
-    DependencyGraph graph = new DependencyGraph(comparison);
+    DependencyGraph graph = comparison.getGraph();
     List<Edge> reads = graph.findAntiDependencies(cells);
     boolean clear =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .allMatch(actor -> comparison.getAcceptance(actor) == Acceptance.ACCEPTED);
     if (business.isEmpty()
         && (cells.isEmpty()
             || !clear
-            || comparison.listActors().stream().noneMatch(graph::hasStaleRead))) {
+            || comparison.streamActors().noneMatch(graph::hasStaleRead))) {
       return Optional.empty();
     }
     Violation violation =

@@ -7,7 +7,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
-import io.raceproof.protocol.run.RunStep;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,7 +15,7 @@ import java.util.stream.Stream;
 /** Two steps of one actor, as the innermost service and method that covers both sees them. */
 record Span(Resource key, Site start, Site end) {
   static Span of(Run run, StepAccess first, int endIndex) {
-    List<Event> startChain = listCallChain(run, first.step().event());
+    List<Event> startChain = listCallChain(run, first.getEvent());
     List<Event> endChain = listCallChain(run, run.steps().get(endIndex).event());
     int depth = 0;
     while (depth < Math.min(startChain.size(), endChain.size()) - 1
@@ -58,8 +57,7 @@ record Span(Resource key, Site start, Site end) {
   /** Lists the calls that lead to {@code event}, outermost first, and then the event. */
   private static List<Event> listCallChain(Run run, Event event) {
     return Stream.concat(
-            run.steps().stream()
-                .map(RunStep::event)
+            run.streamEvents()
                 .filter(
                     call ->
                         call.kind() == EventKind.CALL

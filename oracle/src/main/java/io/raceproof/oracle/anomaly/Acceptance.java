@@ -43,8 +43,8 @@ public enum Acceptance {
                 step ->
                     !performedKeys.contains(step.stepKey()) && step.event().messages().isEmpty())
             .map(RunStep::event);
-    return actual.steps().stream()
-        .map(RunStep::event)
+    return actual
+        .streamEvents()
         .filter(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty())
         .map(Event::operation)
         .anyMatch(

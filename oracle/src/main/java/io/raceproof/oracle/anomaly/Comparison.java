@@ -1,13 +1,17 @@
 package io.raceproof.oracle.anomaly;
 
+import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -61,7 +65,7 @@ public final class Comparison {
                   .filter(write -> write.getActor() >= 0 && !order.contains(write.getActor()))
                   .toList();
           return !writes.isEmpty()
-              && (reference.streamWrites(cell).findAny().isEmpty()
+              && (!reference.isWritten(cell)
                   || (cell.element() != null
                       && reference
                               .findNumber(cell)
@@ -89,6 +93,44 @@ public final class Comparison {
 
   public Context getContext() {
     return context;
+  }
+
+  public Observer getObserver() {
+    return context.observer();
+  }
+
+  public Trial getTrial() {
+    return context.trial();
+  }
+
+  public Laboratory getLaboratory() {
+    return context.laboratory();
+  }
+
+  public Duration getMaxStaleness() {
+    return context.declarations().maxStaleness();
+  }
+
+  public DependencyGraph getGraph() {
+    return new DependencyGraph(this);
+  }
+
+  public boolean haveSamePattern(Resource first, Resource second) {
+    return first.store().equals(second.store())
+        && getLaboratory().getPattern(first).equals(getLaboratory().getPattern(second));
+  }
+
+  public Stream<Integer> streamActors() {
+    return listActors().stream();
+  }
+
+  public Stream<Observation> streamFullRuns() {
+    return listFullRuns().stream();
+  }
+
+  /** Streams the suspect run, and then every serial run. */
+  public Stream<Observation> streamAllRuns() {
+    return Stream.concat(Stream.of(suspect), streamSerialRuns());
   }
 
   public Observation getSeed() {
@@ -175,8 +217,7 @@ public final class Comparison {
             Comparator.comparing(
                 cell ->
                     !cell.isState()
-                        || !context.haveSamePattern(
-                            findConcreteKey(cell), context.trial().contested())))
+                        || !haveSamePattern(findConcreteKey(cell), context.trial().contested())))
         .toList();
   }
 
@@ -217,7 +258,6 @@ public final class Comparison {
 
   /** Streams the final entries of {@code cell} in the suspect run, and then in the serial runs. */
   public Stream<StoreState.Entry> streamEntries(Cell cell) {
-    return Stream.concat(Stream.of(suspect), streamSerialRuns())
-        .flatMap(run -> run.streamEntries(cell));
+    return streamAllRuns().flatMap(run -> run.streamEntries(cell));
   }
 }

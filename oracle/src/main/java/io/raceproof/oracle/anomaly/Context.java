@@ -6,16 +6,10 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.event.Resource;
 
 /** What every step of a judgment may consult. */
 public record Context(
     Trial trial, Declarations declarations, Laboratory laboratory, Observer observer) {
-  public boolean haveSamePattern(Resource first, Resource second) {
-    return first.store().equals(second.store())
-        && laboratory.getPattern(first).equals(laboratory.getPattern(second));
-  }
-
   public boolean isDeclared(Cell cell, ResourceDeclaration.Kind kind) {
     return cell.isState()
         && declarations.resources().stream()

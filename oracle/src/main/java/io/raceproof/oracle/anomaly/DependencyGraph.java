@@ -21,7 +21,8 @@ public record DependencyGraph(Comparison comparison) {
    */
   public List<Edge> findAntiDependencies(List<Cell> cells) {
     List<Edge> edges =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .flatMap(
                 actor ->
                     streamAntiDependencies(actor, cells)
@@ -51,7 +52,8 @@ public record DependencyGraph(Comparison comparison) {
             .distinct()
             .sorted(Comparator.comparingInt(StepAccess::index))
             .toList();
-    return comparison.listActors().stream()
+    return comparison
+        .streamActors()
         .flatMap(
             actor -> {
               List<StepAccess> own =
@@ -75,7 +77,7 @@ public record DependencyGraph(Comparison comparison) {
     return comparison
         .getSuspect()
         .streamAccesses(actor)
-        .filter(read -> read.getType().isRead() && !read.access().resource().isLock())
+        .filter(read -> read.getType().isRead() && !read.getResource().isLock())
         .flatMap(
             read ->
                 comparison
@@ -161,14 +163,13 @@ public record DependencyGraph(Comparison comparison) {
             isHarmed(read, cells),
             !comparison.getInputs().collectIds(read.getKey()).isEmpty(),
             isStale(edge),
-            comparison
-                .getContext()
-                .haveSamePattern(read.getKey(), comparison.getContext().trial().contested()));
+            comparison.haveSamePattern(read.getKey(), comparison.getTrial().contested()));
     return criteria.stream().mapToInt(met -> met ? 1 : 0).reduce(0, (rank, bit) -> 2 * rank + bit);
   }
 
   private boolean hasOtherResultSerially(StepAccess read) {
-    return comparison.listFullRuns().stream()
+    return comparison
+        .streamFullRuns()
         .flatMap(run -> run.streamAccesses(read.getActor()))
         .anyMatch(
             other ->
@@ -176,10 +177,9 @@ public record DependencyGraph(Comparison comparison) {
                     && other.overlaps(read)
                     && (!other.access().before().equals(read.access().before())
                         || !other
-                            .step()
-                            .event()
+                            .getEvent()
                             .operation()
                             .response()
-                            .equals(read.step().event().operation().response())));
+                            .equals(read.getEvent().operation().response())));
   }
 }

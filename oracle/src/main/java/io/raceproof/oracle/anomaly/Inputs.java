@@ -11,7 +11,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.http.HttpHeader;
-import io.raceproof.protocol.run.RunStep;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -39,8 +38,8 @@ public final class Inputs {
     this.suspect = suspect;
     pathParameters = Tokens.collectWords(context.laboratory().findPathParameters().stream());
     List<Event> roots =
-        suspect.getRun().steps().stream()
-            .map(RunStep::event)
+        suspect
+            .streamEvents()
             .filter(event -> event.kind() == EventKind.ENTRY && event.getPath().depth() == 1)
             .toList();
     argumentWords =

@@ -52,8 +52,8 @@ public final class Phrases {
         .findFirst()
         .map(
             edge -> {
-              Site reader = edge.source().step().event().site();
-              Site writer = edge.target().step().event().site();
+              Site reader = edge.source().getSite();
+              Site writer = edge.target().getSite();
               return describeSite(reader)
                   + " reads "
                   + edge.source().getKey().key()

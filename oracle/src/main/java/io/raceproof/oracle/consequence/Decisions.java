@@ -93,8 +93,8 @@ public record Decisions(Comparison comparison) {
     return new Probes(comparison)
         .haveOtherResults(
             probe,
-            Experiment.of(comparison.getSuspect().getSubject()),
-            Experiment.of(reference.getSubject()),
+            comparison.getSuspect().toExperiment(),
+            reference.toExperiment(),
             (first, second) ->
                 Probes.haveOtherEffects(first, second)
                     || (mayAccept && haveOtherAcceptance(first, second)));

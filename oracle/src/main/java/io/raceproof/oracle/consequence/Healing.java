@@ -16,7 +16,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
-import io.raceproof.protocol.run.RunStep;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +38,9 @@ public record Healing(Comparison comparison) {
     return comparison
         .streamEntries(cell)
         .findFirst()
-        .filter(entry -> entry.expiring() && entry.ttlMillis() <= getMaxStaleness().toMillis())
+        .filter(
+            entry ->
+                entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis())
         .isPresent();
   }
 
@@ -49,8 +50,8 @@ public record Healing(Comparison comparison) {
    */
   public boolean isHandledMessage(Cell cell) {
     List<Observation> runs =
-        Stream.concat(Stream.of(comparison.getSuspect()), comparison.listFullRuns().stream())
-            .filter(run -> run.streamWrites(cell).findAny().isPresent())
+        Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamFullRuns())
+            .filter(run -> run.isWritten(cell))
             .toList();
     return cell.element() != null
         && !runs.isEmpty()
@@ -60,11 +61,10 @@ public record Healing(Comparison comparison) {
 
   public static boolean isDelivered(StepAccess publish, Observation run) {
     Set<Long> messageIds =
-        publish.step().event().messages().stream()
+        publish.getEvent().messages().stream()
             .map(MessageLink::messageId)
             .collect(Collectors.toSet());
-    return run.getRun().steps().stream()
-        .map(RunStep::event)
+    return run.streamEvents()
         .filter(event -> event.kind() == EventKind.ENTRY)
         .flatMap(event -> event.messages().stream())
         .anyMatch(link -> messageIds.contains(link.messageId()));
@@ -108,7 +108,7 @@ public record Healing(Comparison comparison) {
                                                   probes.haveOtherResults(
                                                       probe,
                                                       getSuspectExperiment(),
-                                                      Experiment.of(reference.getSubject()),
+                                                      reference.toExperiment(),
                                                       (first, second) ->
                                                           Probes.haveOtherEffects(first, second)
                                                               || showsCell(
@@ -142,9 +142,8 @@ public record Healing(Comparison comparison) {
                         .anyMatch(
                             access ->
                                 access.type().isWrite()
-                                    && comparison
-                                        .getContext()
-                                        .haveSamePattern(access.resource().withoutField(), key)))
+                                    && comparison.haveSamePattern(
+                                        access.resource().withoutField(), key)))
         .filter(reader -> probes.bindReader(reader, cell).isEmpty())
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .map(Event::site)
@@ -153,7 +152,7 @@ public record Healing(Comparison comparison) {
 
   /** The job must remove the key's differences without moving them to another cell. */
   private boolean isRepairedBy(Probes.BoundProbe job, Cell cell, Observation reference) {
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     List<Cell> before = comparison.getSuspect().listDifferences(reference);
     if (new Probes(comparison)
         .runProbe(job, getSuspectExperiment())
@@ -166,7 +165,7 @@ public record Healing(Comparison comparison) {
         .flatMap(
             repaired ->
                 observer
-                    .observeMasked(Experiment.of(reference.getSubject()).withProbe(job.probe()))
+                    .observeMasked(reference.toExperiment().withProbe(job.probe()))
                     .filter(
                         expected ->
                             repaired.agreesOn(cell, expected)
@@ -188,11 +187,8 @@ public record Healing(Comparison comparison) {
   private boolean isRecoveredBy(Probes.BoundProbe probe, Cell cell, Observation reference) {
     Probes probes = new Probes(comparison);
     return probes
-        .runProbe(probe, Experiment.of(reference.getSubject()))
-        .filter(
-            expected ->
-                expected.streamWrites(cell).findAny().isEmpty()
-                    || expected.getBehavior(0).hasSafeMethod())
+        .runProbe(probe, reference.toExperiment())
+        .filter(expected -> !expected.isWritten(cell) || expected.getBehavior(0).hasSafeMethod())
         .flatMap(
             expected ->
                 probes
@@ -203,7 +199,7 @@ public record Healing(Comparison comparison) {
                                     .getBehavior(0)
                                     .listOperationKeys()
                                     .equals(expected.getBehavior(0).listOperationKeys())
-                                || actual.streamWrites(cell).findAny().isPresent())
+                                || actual.isWritten(cell))
                     .filter(
                         actual ->
                             (actual.getBehavior(0).hasSafeMethod()
@@ -242,7 +238,7 @@ public record Healing(Comparison comparison) {
    * window in the key.
    */
   private boolean forgetsInTime(Probes.BoundProbe probe, Cell cell, Observation reference) {
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     Predicate<Duration> forgets =
         delay ->
             observer
@@ -255,29 +251,24 @@ public record Healing(Comparison comparison) {
                                 .streamAccesses()
                                 .anyMatch(
                                     access ->
-                                        comparison
-                                            .getContext()
-                                            .haveSamePattern(
-                                                access.getKey(), comparison.findConcreteKey(cell)))
+                                        comparison.haveSamePattern(
+                                            access.getKey(), comparison.findConcreteKey(cell)))
                             : observer
                                 .observeRaw(
-                                    Experiment.of(reference.getSubject())
+                                    reference
+                                        .toExperiment()
                                         .withProbe(probe.probe().withDelay(delay)))
                                 .filter(expected -> expected.agreesOn(cell, actual))
                                 .isPresent())
                 .isPresent();
-    return forgets.test(getMaxStaleness()) && !forgets.test(Duration.ZERO);
+    return forgets.test(comparison.getMaxStaleness()) && !forgets.test(Duration.ZERO);
   }
 
   private boolean isDue(@Nullable Duration period) {
-    return period != null && period.compareTo(getMaxStaleness()) <= 0;
+    return period != null && period.compareTo(comparison.getMaxStaleness()) <= 0;
   }
 
   private Experiment getSuspectExperiment() {
-    return Experiment.of(comparison.getSuspect().getSubject());
-  }
-
-  private Duration getMaxStaleness() {
-    return comparison.getContext().declarations().maxStaleness();
+    return comparison.getSuspect().toExperiment();
   }
 }

@@ -72,7 +72,7 @@ public record Probes(Comparison comparison) {
               .streamAccesses()
               .anyMatch(
                   access ->
-                      access.step().event().position().traceId() == traceId
+                      access.getEvent().position().traceId() == traceId
                           && access.getType().isRead()
                           && concernsCell(access, cell))) {
         probes.putIfAbsent(
@@ -99,7 +99,7 @@ public record Probes(Comparison comparison) {
 
   /** Whether a job or a consumer is known to read keys like {@code key}. */
   public boolean hasBackgroundReader(Resource key) {
-    return comparison.getContext().laboratory().findReaders(key).stream()
+    return comparison.getLaboratory().findReaders(key).stream()
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .anyMatch(root -> Messages.decodeRequest(root).isEmpty());
   }
@@ -109,13 +109,13 @@ public record Probes(Comparison comparison) {
    * in {@code reference}.
    */
   public Optional<Site> findObserver(Cell cell, Observation reference) {
-    Experiment suspect = Experiment.of(comparison.getSuspect().getSubject());
+    Experiment suspect = comparison.getSuspect().toExperiment();
     // Reverting only this cell keeps other differences out of the answer.
     Experiment baseline =
         CellEditor.revertCells(comparison.getSuspect(), reference, List.of(cell))
             .filter(edits -> cell.element() == null)
             .map(suspect::withFinalEdits)
-            .orElse(Experiment.of(reference.getSubject()));
+            .orElse(reference.toExperiment());
     return listProbes(cell).stream()
         .filter(probe -> haveOtherResults(probe, suspect, baseline, Probes::haveOtherAnswers))
         .map(probe -> probe.root.site())
@@ -123,7 +123,7 @@ public record Probes(Comparison comparison) {
   }
 
   Optional<Observation> runProbe(BoundProbe probe, Experiment base) {
-    return comparison.getContext().observer().observeRaw(base.withProbe(probe.probe));
+    return comparison.getObserver().observeRaw(base.withProbe(probe.probe));
   }
 
   /**
@@ -135,7 +135,7 @@ public record Probes(Comparison comparison) {
       Experiment first,
       Experiment second,
       BiPredicate<Observation, Observation> difference) {
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     return Stream.<Function<Experiment, Optional<Observation>>>of(
             observer::observeRaw, observer::observeMasked)
         .allMatch(
@@ -164,18 +164,14 @@ public record Probes(Comparison comparison) {
             .getSuspect()
             .streamAccesses()
             .filter(access -> concernsCell(access, cell))
-            .map(access -> access.step().event().site().frames())
+            .map(access -> access.getFrames())
             .collect(Collectors.toSet());
     Set<Site> ownRoots =
         listOwnProbes(cell).stream()
             .filter(probe -> !probe.isJob())
             .map(probe -> probe.root.site())
             .collect(Collectors.toSet());
-    return comparison
-        .getContext()
-        .laboratory()
-        .findReaders(comparison.findConcreteKey(cell))
-        .stream()
+    return comparison.getLaboratory().findReaders(comparison.findConcreteKey(cell)).stream()
         .filter(reader -> usesSimilarKey(reader, comparison.findConcreteKey(cell)))
         .filter(
             reader ->
@@ -206,7 +202,7 @@ public record Probes(Comparison comparison) {
         .map(access -> access.resource().withoutField())
         .anyMatch(
             other ->
-                comparison.getContext().haveSamePattern(other, key)
+                comparison.haveSamePattern(other, key)
                     || Tokens.collectWords(other.key()).containsAll(names));
   }
 
@@ -216,7 +212,7 @@ public record Probes(Comparison comparison) {
     List<Duration> delays =
         reader.period() == null
             ? List.of(Duration.ZERO)
-            : List.of(comparison.getContext().declarations().maxStaleness(), reader.period());
+            : List.of(comparison.getMaxStaleness(), reader.period());
     return Rebinding.listProposals(comparison, cell, reader.trace()).stream()
         .flatMap(
             substitutions ->
@@ -230,7 +226,7 @@ public record Probes(Comparison comparison) {
                                 reader.period())))
         .filter(
             probe ->
-                runProbe(probe, Experiment.of(comparison.getSuspect().getSubject()))
+                runProbe(probe, comparison.getSuspect().toExperiment())
                     .filter(
                         run -> run.streamAccesses().anyMatch(access -> concernsCell(access, cell)))
                     .isPresent())
@@ -244,7 +240,7 @@ public record Probes(Comparison comparison) {
         || comparison.streamEntries(cell).anyMatch(entry -> entry.key().equals(access.getKey()))) {
       return true;
     }
-    return comparison.getContext().haveSamePattern(access.getKey(), key)
+    return comparison.haveSamePattern(access.getKey(), key)
         && !KeyPattern.inferPattern(access.getKey().key())
             .equals(KeyPattern.inferPattern(key.key()))
         && Tokens.collectWords(

@@ -80,7 +80,7 @@ final class Rebinding {
             .flatMap(entry -> Leaf.listAll(entry.value()).stream())
             .toList();
     readerKeys.stream()
-        .filter(key -> comparison.getContext().haveSamePattern(key.withoutField(), harmedKey))
+        .filter(key -> comparison.haveSamePattern(key.withoutField(), harmedKey))
         .flatMap(key -> NAMED_VALUE.matcher(key.key()).results())
         .forEach(
             match ->

@@ -65,12 +65,10 @@ public record Compensations(Comparison comparison) {
                             other ->
                                 other.isWrite()
                                     && other.getActor() == write.getActor()
-                                    && comparison
-                                        .getContext()
-                                        .haveSamePattern(other.getKey(), write.getKey())))
+                                    && comparison.haveSamePattern(other.getKey(), write.getKey())))
             .filter(
                 write ->
-                    Tokens.streamWords(write.step().event().operation().request().toUtf8())
+                    Tokens.streamWords(write.getEvent().operation().request().toUtf8())
                             .anyMatch(effectIds::contains)
                         || new Probes(comparison).hasBackgroundReader(write.getKey()))
             .map(write -> "a write to " + write.getKey().key());

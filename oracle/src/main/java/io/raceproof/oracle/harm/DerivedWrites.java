@@ -2,7 +2,6 @@ package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
-import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -27,7 +26,7 @@ public record DerivedWrites(Comparison comparison) {
   private static final int LATER_REQUEST_COUNT = 6;
 
   public Optional<Violation> findViolation() {
-    return comparison.listActors().stream().noneMatch(new DependencyGraph(comparison)::hasStaleRead)
+    return comparison.streamActors().noneMatch(comparison.getGraph()::hasStaleRead)
         ? Optional.empty()
         : findCells(this::isMissing).or(() -> findCells(this::isWrongForReader));
   }
@@ -42,7 +41,8 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   private Optional<Violation> findCells(Predicate<Cell> condition) {
-    if (comparison.listActors().stream()
+    if (comparison
+        .streamActors()
         .anyMatch(
             actor ->
                 comparison.getAcceptance(actor) != Acceptance.ACCEPTED
@@ -54,7 +54,8 @@ public record DerivedWrites(Comparison comparison) {
             comparison.getInputs().belongsToEntity(cell)
                 || (cell.isState()
                     && !Inputs.collectVariableWords(cell.getKey().key()).isEmpty()
-                    && comparison.listFullRuns().stream()
+                    && comparison
+                        .streamFullRuns()
                         .flatMap(run -> run.collectWords(cell).stream())
                         .anyMatch(comparison.getInputs()::isId));
     List<Cell> cells =
@@ -64,7 +65,7 @@ public record DerivedWrites(Comparison comparison) {
     if (cells.isEmpty()) {
       return Optional.empty();
     }
-    List<Edge> edges = new DependencyGraph(comparison).findAntiDependencies(cells);
+    List<Edge> edges = comparison.getGraph().findAntiDependencies(cells);
     return Optional.of(
         new Violation(
             Violation.Kind.STALE_INPUT,
@@ -82,12 +83,13 @@ public record DerivedWrites(Comparison comparison) {
   private boolean isMissing(Cell cell) {
     Predicate<StepAccess> coversCell =
         write ->
-            write.access().resource().field().isEmpty()
+            write.getResource().field().isEmpty()
                 || cell.resource().field().isEmpty()
-                || write.access().resource().field().equals(cell.resource().field());
+                || write.getResource().field().equals(cell.resource().field());
     Observation suspect = comparison.getSuspect();
     return suspect.agreesOn(cell, comparison.getSeed())
-        && comparison.listFullRuns().stream()
+        && comparison
+            .streamFullRuns()
             .allMatch(
                 serial ->
                     serial
@@ -100,17 +102,7 @@ public record DerivedWrites(Comparison comparison) {
                                             .streamAccesses(write.getActor())
                                             .noneMatch(
                                                 other ->
-                                                    other
-                                                            .step()
-                                                            .event()
-                                                            .site()
-                                                            .frames()
-                                                            .equals(
-                                                                write
-                                                                    .step()
-                                                                    .event()
-                                                                    .site()
-                                                                    .frames())
+                                                    other.getFrames().equals(write.getFrames())
                                                         && other.isAddition())
                                         && !omitsWork(serial, write.getActor()))))
         && (suspect.streamWrites(cell).noneMatch(coversCell)
@@ -134,11 +126,7 @@ public record DerivedWrites(Comparison comparison) {
                         action ->
                             action
                                 .pattern()
-                                .equals(
-                                    comparison
-                                        .getContext()
-                                        .laboratory()
-                                        .getPattern(read.getKey()))));
+                                .equals(comparison.getLaboratory().getPattern(read.getKey()))));
   }
 
   /** All references agree on the value, and a reader shows that the suspect run stored another. */
@@ -157,7 +145,8 @@ public record DerivedWrites(Comparison comparison) {
             .noneMatch(
                 write ->
                     write.getActor() >= 0
-                        && comparison.listFullRuns().stream()
+                        && comparison
+                            .streamFullRuns()
                             .anyMatch(serial -> omitsWork(serial, write.getActor())))
         && new Probes(comparison).findObserver(cell, reference).isPresent();
   }
@@ -198,7 +187,7 @@ public record DerivedWrites(Comparison comparison) {
   private boolean isNeverRepeated(Observation serial, int actor, String name, String value) {
     Event root = serial.getBehavior(actor).findRoot().orElseThrow();
     Set<String> ownWords = comparison.getInputs().collectOwnWords(actor);
-    Experiment experiment = Experiment.of(serial.getSubject());
+    Experiment experiment = serial.toExperiment();
     for (int count = 1; count <= LATER_REQUEST_COUNT; count++) {
       int offset = count;
       experiment =
@@ -210,8 +199,7 @@ public record DerivedWrites(Comparison comparison) {
                       .filter(id -> Tokens.streamWords(id).anyMatch(ownWords::contains))
                       .collect(Collectors.toMap(id -> id, id -> Inputs.alterId(id, offset)))));
       if (comparison
-          .getContext()
-          .observer()
+          .getObserver()
           .observeRaw(experiment)
           .filter(later -> !value.equals(later.getBehavior(0).answer().get(name)))
           .isEmpty()) {
@@ -222,7 +210,8 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   private boolean haveEqualReferences(Cell cell) {
-    return comparison.listFullRuns().stream()
+    return comparison
+        .streamFullRuns()
         .allMatch(run -> run.agreesOn(cell, comparison.listFullRuns().get(0)));
   }
 }

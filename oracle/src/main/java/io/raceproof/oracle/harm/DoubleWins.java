@@ -1,7 +1,6 @@
 package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.anomaly.Comparison;
-import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
@@ -57,10 +56,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                         .streamCells()
                         .anyMatch(
                             seeded ->
-                                comparison
-                                    .getContext()
-                                    .haveSamePattern(
-                                        seeded.getKey(), comparison.findConcreteKey(cell)))
+                                comparison.haveSamePattern(
+                                    seeded.getKey(), comparison.findConcreteKey(cell)))
                     || comparison
                         .getSuspect()
                         .streamWrites(cell)
@@ -84,7 +81,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
    */
   public boolean areCompeting() {
     return haveSameEndpoint()
-        && comparison.listActors().stream()
+        && comparison
+            .streamActors()
             .anyMatch(actor -> !comparison.getInputs().collectOwnWords(actor).isEmpty());
   }
 
@@ -178,7 +176,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
    * suspect run two.
    */
   private boolean replacesGeneratedId(Refusal refusal) {
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     Observation first = observer.observeRaw(refusal.before().getSubject());
     List<Cell> checked = refusal.listCheckedCells();
     return checked.stream()
@@ -195,7 +193,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                           .map(run -> observer.observeRaw(run.getSubject()))
                           .map(
                               run ->
-                                  comparison.listActors().stream()
+                                  comparison
+                                      .streamActors()
                                       .allMatch(
                                           actor ->
                                               run.getBehavior(actor)
@@ -204,7 +203,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                                                       Objects.toString(run.getValue(cell), id))))
                           .toList()
                           .equals(List.of(true, false))
-                      && comparison.getSuspect().getRun().finalState().entries().stream()
+                      && comparison.getSuspect().getFinalState().entries().stream()
                           .noneMatch(entry -> entry.key().key().contains(id))
                       && !observer.dependsOnClock(first.getSubject(), cell);
                 });
@@ -216,7 +215,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
    */
   private Optional<Violation> findExhaustedQuantity() {
     Observation seed = comparison.getSeed();
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     Refusal refusal = refusals.get(0);
     for (Cell cell :
         refusal.listCheckedCells().stream()
@@ -230,7 +229,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
             .toList()) {
       BigDecimal initial = seed.findNumber(cell).orElseThrow();
       BigDecimal ample =
-          comparison.listActors().stream()
+          comparison
+              .streamActors()
               .map(
                   actor ->
                       initial.subtract(
@@ -247,7 +247,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                               Experiment.of(refusal.serial().getSubject()).withSeedEdits(each))
                           .filter(
                               serial ->
-                                  comparison.listActors().stream()
+                                  comparison
+                                          .streamActors()
                                           .allMatch(actor -> serial.isWrittenBy(cell, actor))
                                       && serial
                                           .findNumber(cell)
@@ -257,7 +258,9 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                               serial ->
                                   observer
                                       .observeRaw(
-                                          Experiment.of(comparison.getSuspect().getSubject())
+                                          comparison
+                                              .getSuspect()
+                                              .toExperiment()
                                               .withSeedEdits(each))
                                       .filter(suspect -> !suspect.agreesOn(cell, serial))))
               .isPresent();
@@ -285,7 +288,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   }
 
   Violation createViolation(List<Cell> cells, String ending, String consequence) {
-    List<Edge> edges = new DependencyGraph(comparison).findAntiDependencies(listCheckedCells());
+    List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
     return new Violation(
             Violation.Kind.DOUBLE_WIN,
             cells,
@@ -309,7 +312,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   }
 
   private boolean haveSameEndpoint() {
-    return comparison.listActors().stream()
+    return comparison
+                .streamActors()
                 .map(
                     actor ->
                         comparison.getSoloBehavior(actor).actions().stream()
@@ -318,7 +322,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                 .distinct()
                 .count()
             == 1
-        && comparison.listActors().stream()
+        && comparison
+                .streamActors()
                 .map(
                     actor ->
                         comparison

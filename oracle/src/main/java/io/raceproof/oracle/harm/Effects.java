@@ -2,7 +2,6 @@ package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
-import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -54,13 +53,14 @@ public record Effects(Comparison comparison) {
                 })
             .reduce((earlier, later) -> later);
     List<Cell> differences = evidence.isEmpty() ? comparison.listDifferences() : cells;
-    List<Edge> edges = new DependencyGraph(comparison).findAntiDependencies(cells);
+    List<Edge> edges = comparison.getGraph().findAntiDependencies(cells);
     List<OutsideCall> similar =
         surplus.stream()
             .flatMap(last -> accepted.stream().filter(call -> haveSameRoute(call, last)))
             .toList();
     long serialCount =
-        comparison.listFullRuns().stream()
+        comparison
+            .streamFullRuns()
             .mapToLong(
                 run ->
                     OutsideCall.selectAccepted(run.getCalls()).stream()

@@ -30,12 +30,13 @@ public record Invariants(Comparison comparison, InvariantEvaluator evaluator) {
     Observation suspect = comparison.getSuspect();
     Invariant invariant = evaluator.invariant();
     List<Cell> cells =
-        comparison.listFullRuns().stream()
+        comparison
+            .streamFullRuns()
             .flatMap(run -> suspect.listDifferences(run).stream())
             .distinct()
             .filter(cell -> cell.isState() && invariant.keys().matches(cell.getKey().key()))
             .toList();
-    DependencyGraph graph = new DependencyGraph(comparison);
+    DependencyGraph graph = comparison.getGraph();
     try {
       if (holdsAfter(suspect, entry)) {
         return Optional.empty();
@@ -101,8 +102,7 @@ public record Invariants(Comparison comparison, InvariantEvaluator evaluator) {
                 ? Optional.empty()
                 : comparison
                     .getSerialRun(writers.subList(0, Math.min(1, writers.size() - 1)))
-                    .getRun()
-                    .finalState()
+                    .getFinalState()
                     .findValue(entry.key());
     return previous.isEmpty()
         || evaluator.holdsFor(
@@ -110,7 +110,7 @@ public record Invariants(Comparison comparison, InvariantEvaluator evaluator) {
   }
 
   private Stream<StoreState.Entry> streamEntries(Observation run) {
-    return run.getRun().finalState().entries().stream()
+    return run.getFinalState().entries().stream()
         .filter(entry -> evaluator.invariant().keys().matches(entry.key().key()));
   }
 }

@@ -66,14 +66,14 @@ public record LostWrites(Comparison comparison) {
     Observation suspect = comparison.getSuspect();
     return !comparison.getInputs().belongsToEntity(cell)
         && suspect.findNumber(cell).isPresent()
-        && (comparison.getContext().observer().dependsOnClock(suspect.getSubject(), cell)
+        && (comparison.getObserver().dependsOnClock(suspect.getSubject(), cell)
             || (suspect.streamAccesses(cell).noneMatch(access -> access.getType().isRead())
-                && comparison.getContext().laboratory().findReaders(cell.getKey()).isEmpty()));
+                && comparison.getLaboratory().findReaders(cell.getKey()).isEmpty()));
   }
 
   private Optional<Violation> findIgnoredActor(List<Cell> cells) {
     Observation suspect = comparison.getSuspect();
-    DependencyGraph graph = new DependencyGraph(comparison);
+    DependencyGraph graph = comparison.getGraph();
     Cell any = cells.get(0);
     if (comparison
                 .streamSerialRuns()
@@ -98,7 +98,8 @@ public record LostWrites(Comparison comparison) {
                           suspect.getValue(cell) != null
                               && suspect.agreesOn(cell, comparison.getSeed()))
               && suspect.listDifferences(comparison.getSoloRun(victim)).isEmpty()
-              && comparison.listFullRuns().stream()
+              && comparison
+                  .streamFullRuns()
                   .allMatch(
                       run ->
                           run.getBehavior(victim)
@@ -176,7 +177,7 @@ public record LostWrites(Comparison comparison) {
    */
   private Optional<Violation> findDiscardedWrite(List<Cell> cells) {
     Observation suspect = comparison.getSuspect();
-    for (Edge edge : new DependencyGraph(comparison).findAntiDependencies(cells)) {
+    for (Edge edge : comparison.getGraph().findAntiDependencies(cells)) {
       int actor = edge.getActor();
       boolean cleared =
           edge.interruptsSpan()
@@ -200,7 +201,8 @@ public record LostWrites(Comparison comparison) {
                       cells.contains(cell)
                           || ((!cell.isState()
                                   || comparison.getSoloRun(actor).isWrittenBy(cell, actor)
-                                  || comparison.listFullRuns().stream()
+                                  || comparison
+                                      .streamFullRuns()
                                       .anyMatch(run -> run.isWrittenBy(cell, actor)))
                               && !suspect.isWrittenBy(cell, edge.target().getActor())
                               && endsAsWithout(edge.target().getActor(), cell)));
@@ -225,7 +227,7 @@ public record LostWrites(Comparison comparison) {
    * value, such as its index entry.
    */
   private Optional<Violation> findOmittedCleanup(List<Cell> cells) {
-    for (Edge edge : new DependencyGraph(comparison).findAntiDependencies(cells)) {
+    for (Edge edge : comparison.getGraph().findAntiDependencies(cells)) {
       int victim = edge.target().getActor();
       boolean replaced =
           edge.interruptsSpan()
@@ -241,7 +243,8 @@ public record LostWrites(Comparison comparison) {
           cell ->
               comparison.getSuspect().agreesOn(cell, comparison.getSoloRun(victim))
                   && comparison.getSoloRun(edge.getActor()).agreesOn(cell, comparison.getSeed())
-                  && comparison.listFullRuns().stream()
+                  && comparison
+                      .streamFullRuns()
                       .anyMatch(
                           serial ->
                               serial.agreesOn(cell, comparison.getSeed())
@@ -270,23 +273,23 @@ public record LostWrites(Comparison comparison) {
   private Optional<Violation> findInterleavedWrites(List<Cell> cells) {
     List<Cell> mixed = comparison.findEvidence(cells::contains);
     boolean replaced =
-        comparison.listActors().stream()
+        comparison
+                .streamActors()
                 .filter(
                     actor ->
-                        comparison.listFullRuns().stream()
+                        comparison
+                            .streamFullRuns()
                             .flatMap(run -> run.streamAccesses(actor))
                             .anyMatch(
                                 access ->
                                     access.getType() == AccessType.DELETE
-                                        && comparison
-                                            .getContext()
-                                            .haveSamePattern(
-                                                access.getKey(),
-                                                comparison.findConcreteKey(cells.get(0)))))
+                                        && comparison.haveSamePattern(
+                                            access.getKey(),
+                                            comparison.findConcreteKey(cells.get(0)))))
                 .count()
             > 1;
     boolean lastWriterWins =
-        comparison.getContext().trial().listFullOrders().stream()
+        comparison.getTrial().listFullOrders().stream()
             .allMatch(
                 order ->
                     mixed.stream()
@@ -307,7 +310,7 @@ public record LostWrites(Comparison comparison) {
         new Violation(
             Violation.Kind.INTERLEAVED_WRITES,
             mixed,
-            new DependencyGraph(comparison).findWriteDependencies(mixed),
+            comparison.getGraph().findWriteDependencies(mixed),
             "Two requests replace "
                 + cells.get(0).getKey().key()
                 + " in several commands and their writes mix, so "
@@ -331,7 +334,7 @@ public record LostWrites(Comparison comparison) {
               new Violation(
                   Violation.Kind.DUAL_WRITE,
                   pair,
-                  new DependencyGraph(comparison).findWriteDependencies(pair),
+                  comparison.getGraph().findWriteDependencies(pair),
                   "Two requests write "
                       + Phrases.describeCell(cell)
                       + " and its copy "
@@ -347,7 +350,7 @@ public record LostWrites(Comparison comparison) {
   }
 
   private boolean areCopies(Cell cell, Cell copy) {
-    List<Observation> solos = comparison.listActors().stream().map(comparison::getSoloRun).toList();
+    List<Observation> solos = comparison.streamActors().map(comparison::getSoloRun).toList();
     return solos.stream()
             .allMatch(
                 solo ->
@@ -390,8 +393,7 @@ public record LostWrites(Comparison comparison) {
             .flatMap(
                 probe ->
                     comparison
-                        .getContext()
-                        .observer()
+                        .getObserver()
                         .observeRaw(Experiment.of(Subject.SEED).withProbe(probe))
                         .stream())
             .filter(
@@ -405,8 +407,7 @@ public record LostWrites(Comparison comparison) {
                             each ->
                                 run.streamWrites(each)
                                     .noneMatch(
-                                        write ->
-                                            write.access().resource().overlaps(each.resource())))
+                                        write -> write.getResource().overlaps(each.resource())))
                         .toList())
             .toList();
     return movements.contains(List.of(true, true))
@@ -461,7 +462,7 @@ public record LostWrites(Comparison comparison) {
                 Violation.Kind.INTERLEAVED_WRITES,
                 cells,
                 List.of(new Edge(own.orElseThrow(), foreign.get(), read.index())),
-                Phrases.describeSite(read.step().event().site())
+                Phrases.describeSite(read.getSite())
                     + " reads back "
                     + read.getKey().key()
                     + " after another request has replaced it, so "
@@ -492,7 +493,8 @@ public record LostWrites(Comparison comparison) {
   }
 
   private boolean areAllAccepted() {
-    return comparison.listActors().stream()
+    return comparison
+        .streamActors()
         .allMatch(
             actor ->
                 comparison.getAcceptance(actor) == Acceptance.ACCEPTED

@@ -3,7 +3,6 @@ package io.raceproof.oracle.harm;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Healing;
-import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
@@ -12,7 +11,6 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.run.RunStep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,9 +30,9 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
    */
   public static List<Refusal> listEscaped(Comparison comparison) {
     List<Refusal> refusals = new ArrayList<>();
-    for (List<Integer> order : comparison.getContext().trial().listFullOrders()) {
+    for (List<Integer> order : comparison.getTrial().listFullOrders()) {
       List<Integer> earlier = order.subList(0, order.size() - 1);
-      if (comparison.getContext().trial().serialOrders().contains(earlier)) {
+      if (comparison.getTrial().serialOrders().contains(earlier)) {
         Refusal refusal =
             new Refusal(
                 comparison,
@@ -47,7 +45,8 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
       }
     }
     boolean anyRefused =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .anyMatch(
                 actor ->
                     comparison.getAcceptance(actor) == Acceptance.REFUSED
@@ -68,8 +67,9 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
 
   /** Whether the refused work sends a call or a message, whose receiver may ignore a repeat. */
   boolean omitsMessage() {
-    return comparison.getSoloBehavior(actor).steps().stream()
-        .map(RunStep::event)
+    return comparison
+        .getSoloBehavior(actor)
+        .streamEvents()
         .filter(
             event ->
                 event.kind() == EventKind.CALL
@@ -78,7 +78,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                         .streamAccesses()
                         .anyMatch(
                             access ->
-                                access.step().event().equals(event)
+                                access.getEvent().equals(event)
                                     && Healing.isDelivered(access, comparison.getSoloRun(actor))))
         .anyMatch(
             event ->
@@ -103,18 +103,16 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                         read ->
                             serial.maskKey(read.getKey()).equals(cell.getKey())
                                 ? cell.element() != null
-                                    || read.access().resource().overlaps(cell.resource())
+                                    || read.getResource().overlaps(cell.resource())
                                 : serial
                                     .streamWrites(cell)
-                                    .flatMap(write -> write.step().event().accesses().stream())
+                                    .flatMap(write -> write.getEvent().accesses().stream())
                                     .anyMatch(
                                         write ->
-                                            write.resource().overlaps(read.access().resource())
-                                                && comparison
-                                                    .getContext()
-                                                    .haveSamePattern(
-                                                        read.getKey(),
-                                                        comparison.findConcreteKey(cell)))))
+                                            write.resource().overlaps(read.getResource())
+                                                && comparison.haveSamePattern(
+                                                    read.getKey(),
+                                                    comparison.findConcreteKey(cell)))))
         .toList();
   }
 
@@ -134,10 +132,10 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                     .flatMap(
                         root ->
                             comparison
-                                .getContext()
-                                .observer()
+                                .getObserver()
                                 .observeRaw(
-                                    Experiment.of(before.getSubject())
+                                    before
+                                        .toExperiment()
                                         .withFinalEdits(edits)
                                         .withProbe(
                                             new Probe(root.position().traceId(), Map.of())))))
@@ -165,15 +163,15 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
         .flatMap(
             root ->
                 comparison
-                    .getContext()
-                    .observer()
+                    .getObserver()
                     .observeRaw(
-                        Experiment.of(before.getSubject())
+                        before
+                            .toExperiment()
                             .withProbe(
                                 new Probe(
                                     root.position().traceId(),
                                     Map.of(),
-                                    comparison.getContext().declarations().maxStaleness()))))
+                                    comparison.getMaxStaleness()))))
         .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions()))
         .isPresent();
   }
@@ -196,7 +194,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
   private boolean isOmitted(StepAccess write) {
     return write.getActor() == actor
         && listOmittedActions().stream()
-            .anyMatch(action -> action.frames().equals(write.step().event().site().frames()));
+            .anyMatch(action -> action.frames().equals(write.getFrames()));
   }
 
   private boolean isEscaped() {
@@ -225,8 +223,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                                 read ->
                                     read.getType().isRead()
                                         && comparison
-                                            .getContext()
-                                            .laboratory()
+                                            .getLaboratory()
                                             .getPattern(read.getKey())
                                             .equals(action.pattern())));
     return !stoppedLater
@@ -259,8 +256,8 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
 
   private static boolean isAttempted(Behavior.Action action, Behavior behavior) {
     return behavior.actions().contains(action)
-        || behavior.steps().stream()
-            .map(RunStep::event)
+        || behavior
+            .streamEvents()
             .anyMatch(
                 event ->
                     event.site().frames().equals(action.frames())

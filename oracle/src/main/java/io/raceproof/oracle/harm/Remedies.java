@@ -28,7 +28,7 @@ public final class Remedies {
         .formatted(
             comparison
                 .getInputs()
-                .inferPattern(comparison.getContext().trial().contested().key())
+                .inferPattern(comparison.getTrial().contested().key())
                 .replace(KeyPattern.PLACEHOLDER, "*"));
   }
 }

@@ -40,11 +40,8 @@ public record Reversals(Comparison comparison, int earlier, int later) {
             .sorted(
                 Comparator.comparing(
                         (Edge edge) ->
-                            !comparison
-                                .getContext()
-                                .haveSamePattern(
-                                    edge.source().getKey(),
-                                    comparison.getContext().trial().contested()))
+                            !comparison.haveSamePattern(
+                                edge.source().getKey(), comparison.getTrial().contested()))
                     .thenComparingInt(edge -> -edge.source().index()))
             .toList();
     return Stream.concat(
@@ -61,8 +58,8 @@ public record Reversals(Comparison comparison, int earlier, int later) {
     List<Cell> cells =
         comparison.findEvidence(
             cell ->
-                cell.resource().overlaps(edge.target().access().resource())
-                    && cell.resource().overlaps(edge.source().access().resource())
+                cell.resource().overlaps(edge.target().getResource())
+                    && cell.resource().overlaps(edge.source().getResource())
                     && comparison.getInputs().belongsToEntity(cell)
                     && suspect.agreesOn(cell, comparison.getSoloRun(earlier)));
     // A handler that merges both messages into a value only notes, beside it, which came last.
@@ -90,7 +87,7 @@ public record Reversals(Comparison comparison, int earlier, int later) {
                     "An older write to "
                         + edge.target().getKey().key()
                         + " by "
-                        + Phrases.describeSite(edge.target().step().event().site())
+                        + Phrases.describeSite(edge.target().getSite())
                         + " replaces a newer one, so "
                         + Phrases.describeEnding(comparison, cells)))
         .map(
@@ -145,11 +142,11 @@ public record Reversals(Comparison comparison, int earlier, int later) {
             Violation.Kind.PREMATURE_READ,
             cells,
             List.of(edge),
-            Phrases.describeSite(edge.source().step().event().site())
+            Phrases.describeSite(edge.source().getSite())
                 + " reads "
                 + edge.source().getKey().key()
                 + " before the write by "
-                + Phrases.describeSite(edge.target().step().event().site())
+                + Phrases.describeSite(edge.target().getSite())
                 + " that was issued first, so "
                 + Phrases.describeEnding(comparison, cells));
     if (actual.hasOtherDecision(expected) || Acceptance.mayBeRedelivered(actual, expected)) {

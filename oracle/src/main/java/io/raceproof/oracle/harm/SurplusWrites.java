@@ -37,7 +37,7 @@ record SurplusWrites(DoubleWins win) {
         comparison.findEvidence(
             cell ->
                 comparison.getInputs().belongsToEntity(cell)
-                    && comparison.getSuspect().streamWrites(cell).findAny().isPresent());
+                    && comparison.getSuspect().isWritten(cell));
     Map<Cell, String> consequences = new LinkedHashMap<>();
     for (Observation serial : comparison.listFullRuns()) {
       Optional<Map.Entry<Cell, String>> found =
@@ -108,7 +108,8 @@ record SurplusWrites(DoubleWins win) {
     Observation suspect = comparison.getSuspect();
     int actor = refusal.actor();
     long agreeingSoloCount =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .filter(each -> comparison.getSoloRun(each).agreesOn(cell, suspect))
             .count();
     if (comparison.getSoloBehavior(actor).hasSafeMethod()
@@ -124,10 +125,7 @@ record SurplusWrites(DoubleWins win) {
             && (ownRecord
                 ? exclusive
                 : !refusal.omitsMessage()
-                    && !comparison
-                        .getContext()
-                        .observer()
-                        .dependsOnClock(suspect.getSubject(), cell)))
+                    && !comparison.getObserver().dependsOnClock(suspect.getSubject(), cell)))
         || carriesAmount(cell, actor);
   }
 
@@ -137,7 +135,7 @@ record SurplusWrites(DoubleWins win) {
    */
   private boolean isReturned(Cell cell, int actor, Observation serial) {
     Comparison comparison = win.comparison();
-    Observer observer = comparison.getContext().observer();
+    Observer observer = comparison.getObserver();
     Observation suspect = comparison.getSuspect();
     Map<String, String> answer =
         observer.observeRaw(suspect.getSubject()).getBehavior(actor).answer();
@@ -152,7 +150,7 @@ record SurplusWrites(DoubleWins win) {
                     write ->
                         write.getKey().key()
                             + " "
-                            + write.step().event().operation().request().toUtf8())));
+                            + write.getEvent().operation().request().toUtf8())));
     Set<String> serialIds = collectGeneratedIds(serial, cell);
     Predicate<String> namesRecord =
         name -> {
@@ -197,7 +195,7 @@ record SurplusWrites(DoubleWins win) {
         Tokens.collectWords(
             alone
                 .streamAccesses()
-                .map(access -> access.getKey().key() + " " + access.access().resource().field()));
+                .map(access -> access.getKey().key() + " " + access.getResource().field()));
     Set<String> words =
         cell.element() != null
             ? alone.collectWords(cell)
@@ -241,13 +239,10 @@ record SurplusWrites(DoubleWins win) {
                         .apply(Objects.toString(seed.getValue(source), ""))
                         .flatMap(text -> CellEditor.writeCell(seed, source, text))
                         .stream())
-            .map(edit -> Experiment.of(alone.getSubject()).withSeedEdits(List.of(edit)));
+            .map(edit -> alone.toExperiment().withSeedEdits(List.of(edit)));
     return Stream.concat(byRequest, byStore)
         .limit(MAX_SOURCE_COUNT)
-        .flatMap(
-            experiment -> comparison.getContext().observer().observeMasked(experiment).stream())
-        .anyMatch(
-            altered ->
-                altered.streamWrites(cell).findAny().isPresent() && !altered.agreesOn(cell, alone));
+        .flatMap(experiment -> comparison.getObserver().observeMasked(experiment).stream())
+        .anyMatch(altered -> altered.isWritten(cell) && !altered.agreesOn(cell, alone));
   }
 }

@@ -7,7 +7,6 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Recognizes cells that only count the paths which requests took, such as retries and cache misses.
@@ -15,9 +14,7 @@ import java.util.stream.Stream;
 public record WorkCounts(Comparison comparison) {
   public boolean countsWork(Cell cell) {
     List<StepAccess> accesses =
-        Stream.concat(Stream.of(comparison.getSuspect()), comparison.streamSerialRuns())
-            .flatMap(run -> run.streamAccesses(cell))
-            .toList();
+        comparison.streamAllRuns().flatMap(run -> run.streamAccesses(cell)).toList();
     boolean inserted = cell.getKey().key().contains(Tokens.NOISE);
     if (accesses.isEmpty()
         || !accesses.stream()
@@ -31,13 +28,15 @@ public record WorkCounts(Comparison comparison) {
         accesses.stream()
             .allMatch(access -> comparison.getSoloBehavior(access.getActor()).hasSafeMethod());
     boolean undisturbedPath =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .anyMatch(actor -> !comparison.getSoloRun(actor).agreesOn(cell, comparison.getSeed()));
     boolean allAccepted =
-        comparison.listActors().stream()
+        comparison
+            .streamActors()
             .allMatch(actor -> comparison.getAcceptance(actor) == Acceptance.ACCEPTED);
     boolean shared = !comparison.getInputs().belongsToEntity(cell);
-    if (shared && comparison.getContext().observer().isSequence(cell)) {
+    if (shared && comparison.getObserver().isSequence(cell)) {
       return true;
     }
     boolean countsEvents =

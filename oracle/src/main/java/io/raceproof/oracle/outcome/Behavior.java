@@ -31,12 +31,15 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
 
   /** Returns the entry that started the actor, which a branch of a request lacks. */
   public Optional<Event> findRoot() {
-    return steps.stream()
-        .map(RunStep::event)
+    return streamEvents()
         .filter(event -> event.kind() == EventKind.ENTRY && event.getPath().depth() == 1)
         .min(
             Comparator.comparing(
                 event -> event.position().traceId() != steps.get(0).event().position().traceId()));
+  }
+
+  public Stream<Event> streamEvents() {
+    return steps.stream().map(RunStep::event);
   }
 
   public boolean hasSafeMethod() {
@@ -62,8 +65,7 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
   }
 
   private List<Bytes> listScriptResults() {
-    return steps.stream()
-        .map(RunStep::event)
+    return streamEvents()
         .filter(
             event ->
                 event.accesses().stream().anyMatch(access -> access.type() == AccessType.UPDATE))
@@ -86,8 +88,7 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
   public boolean hasOtherDecision(Behavior other) {
     Set<String> storedWords =
         Tokens.collectWords(
-            steps.stream()
-                .map(RunStep::event)
+            streamEvents()
                 .filter(event -> event.kind() == EventKind.COMMAND)
                 .map(event -> event.operation().response().toUtf8()));
     return listAnswerDifferences(other).stream()

@@ -25,8 +25,7 @@ public final class CellEditor {
    */
   public static Optional<StateEdit> writeCell(Observation source, Cell cell, String value) {
     return source
-        .getRun()
-        .finalState()
+        .getFinalState()
         .findValue(cell.getKey())
         .flatMap(stored -> replaceLeaf(stored, cell, value))
         .map(stored -> new StateEdit(cell.getKey(), stored));
@@ -62,7 +61,7 @@ public final class CellEditor {
         changed.listDifferences(original).stream().filter(cell -> !cells.contains(cell)).toList();
     Map<Resource, StateEdit> edits = new LinkedHashMap<>();
     for (Cell cell : cells) {
-      StoredValue before = original.getRun().finalState().findValue(cell.getKey()).orElse(null);
+      StoredValue before = original.getFinalState().findValue(cell.getKey()).orElse(null);
       if (keptCells.stream().noneMatch(kept -> kept.getKey().equals(cell.getKey()))) {
         Stream.concat(changed.streamEntries(cell), original.streamEntries(cell))
             .forEach(entry -> edits.put(entry.key(), new StateEdit(entry.key(), before)));
@@ -71,7 +70,7 @@ public final class CellEditor {
       Optional<StoredValue> current =
           Optional.ofNullable(edits.get(cell.getKey()))
               .map(StateEdit::value)
-              .or(() -> changed.getRun().finalState().findValue(cell.getKey()));
+              .or(() -> changed.getFinalState().findValue(cell.getKey()));
       Optional<StoredValue> reverted =
           keptCells.stream().noneMatch(kept -> kept.resource().equals(cell.resource()))
               ? current.map(

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.outcome;
 
+import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.protocol.config.Declarations;
@@ -104,6 +105,18 @@ public final class Observation {
     return repetition;
   }
 
+  public Experiment toExperiment() {
+    return Experiment.of(subject);
+  }
+
+  public StoreState getFinalState() {
+    return run.finalState();
+  }
+
+  public Stream<Event> streamEvents() {
+    return run.streamEvents();
+  }
+
   public Run getRun() {
     return run;
   }
@@ -196,6 +209,10 @@ public final class Observation {
                         .equals(Set.of(AccessType.READ)));
   }
 
+  public boolean isWritten(Cell cell) {
+    return streamWrites(cell).findAny().isPresent();
+  }
+
   public boolean isWrittenBy(Cell cell, int actor) {
     return streamWrites(cell).anyMatch(write -> write.getActor() == actor);
   }
@@ -265,7 +282,7 @@ public final class Observation {
                 .map(
                     write ->
                         createAction(
-                            write.step().event(), laboratory.getPattern(maskKey(write.getKey())))),
+                            write.getEvent(), laboratory.getPattern(maskKey(write.getKey())))),
             calls.stream()
                 .filter(call -> call.getActor() == actor)
                 .map(call -> createAction(call.getEvent(), "")))

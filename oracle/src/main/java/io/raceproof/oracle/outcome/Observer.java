@@ -12,7 +12,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
-import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -175,7 +174,7 @@ public final class Observer {
                         position.add(SEQUENCE_SHIFT).toPlainString()))
             .filter(
                 edit ->
-                    observeRaw(Experiment.of(serial.getSubject()).withSeedEdits(List.of(edit)))
+                    observeRaw(serial.toExperiment().withSeedEdits(List.of(edit)))
                         .filter(
                             shifted ->
                                 haveSameWrites(serial.getRun(), shifted.getRun())
@@ -196,7 +195,7 @@ public final class Observer {
     List<StepAccess> draws =
         serial
             .streamAccesses(counter)
-            .filter(access -> access.access().resource().overlaps(counter.resource()))
+            .filter(access -> access.getResource().overlaps(counter.resource()))
             .toList();
     return counter.element() == null
         && draws.stream().allMatch(draw -> draw.access().isUnitIncrement())
@@ -235,10 +234,7 @@ public final class Observer {
                                           .streamWrites(cell)
                                           .filter(
                                               write ->
-                                                  write
-                                                      .access()
-                                                      .resource()
-                                                      .overlaps(cell.resource()))
+                                                  write.getResource().overlaps(cell.resource()))
                                           .allMatch(write -> write.getActor() == draw.getActor()))
                       || (draw.equals(draws.get(draws.size() - 1))
                           && !uses.isEmpty()
@@ -287,8 +283,9 @@ public final class Observer {
   }
 
   private static List<ConsumedValue> listConsumedValues(Observation observation, int actor) {
-    return observation.getBehavior(actor).steps().stream()
-        .map(RunStep::event)
+    return observation
+        .getBehavior(actor)
+        .streamEvents()
         .filter(event -> event.kind() == EventKind.VALUES)
         .flatMap(event -> ConsumedValue.decodeAll(event.operation().request()).stream())
         .toList();

@@ -2,7 +2,10 @@ package io.raceproof.oracle.outcome;
 
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import java.util.List;
@@ -22,6 +25,22 @@ public record StepAccess(int index, RunStep step, Access access) {
 
   public int getActor() {
     return step.actorIndex();
+  }
+
+  public Event getEvent() {
+    return step.event();
+  }
+
+  public Site getSite() {
+    return step.event().site();
+  }
+
+  public List<CodeFrame> getFrames() {
+    return getSite().frames();
+  }
+
+  public Resource getResource() {
+    return access.resource();
   }
 
   public AccessType getType() {

@@ -1,4 +1,6 @@
-# The harm oracle
+# The harm oracle of release 0.1.0
+
+It was replaced by [experiments](oracle-by-experiment.md).
 
 ## Problem
 

@@ -1,0 +1,57 @@
+# Verdicts by experiment
+
+## Problem
+
+The [oracle of 0.1.0](oracle-by-rules.md) guessed from names and values which cells were noise and which were business data. On unseen
+code it reported 4 of 94 correct flows and most races that their owners accept. A balance near the epoch time was masked, and renaming a
+column changed a verdict. On [the corpus](corpus.md) it found 70 of 82 bugs, refuted 8 of them, and reported 13 of 176 correct flows and
+19 of 25 accepted races.
+
+## Structure
+
+The oracle is pure, and asks a `Laboratory` for runs. One record, `Experiment`, describes them all: edits to the seed, a schedule, edits
+to the final state, probes, and a perturbation. The same code therefore runs on the sandbox, on an in-memory model with exhaustive
+interleavings, and on recorded trials.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Rerun the schedule before each probe | Restore a snapshot | A snapshot lacks stream ids, column types and process memory. The rerun is skipped when the previous probe changed nothing |
+| Compare raw outcomes first | Always repeat each run | Most schedules equal a reference byte for byte |
+| Mask each run by its own repetition, then unify equivalent masks | One mask of words for all runs | A drawn id of 1 masked a quantity of 1 |
+| No screening mode | Keep it | It existed to mask values that warm processes remember, which a repetition now does anyway |
+
+## Where the planned table was changed
+
+The plan was a table of five rows with one desk check. These departures came from walking through known flows, or from runs.
+
+| Planned | Counter-example | Now |
+|---|---|---|
+| Readers that answer as after a reference make a difference benign | After an oversell, the next buyer is refused at stock -1 as at 0 | A double win is judged before repairs. Recovery needs a reader that takes another path |
+| A double win on a cell that the check reads | `SELECT *` reads `attempts` beside `status` | The cell must *decide*: with its seed value restored, the refused request is accepted |
+| A surplus write that reaches a probe is high | A dashboard shows that a relay really sent twice | A record of a repeated message, or of one request sent twice, must carry an amount. That is tested by altering the number in the request or store |
+| Any write that differs for good is confirmed | Two requests pick the less loaded target | A choice of target refuses nobody. A duplicate value is a harm only if six later requests never get it again |
+| Noise is compared up to renaming | Two last-seen times from different requests | Only an id that a serial order hands to both actors is compared by identity, and only if it does not follow the clock |
+| Probes run on states advanced by expiries | A limiter counts rows newer than 30 s; a cache stores its own deadline | Probes can read later clocks. A job is tried after one period and after the maximum staleness |
+| Everything else is a question | 24 questions on 103 flows, many about retry and miss counters | Counts that only additions touch, on a contention path or shared by all entities, are benign if altering them decides nothing |
+
+Two experiments survive from 0.1.0: the altered seed that tells a last unit from a flag, and the probe for path words.
+
+What still reads text rather than runs: HTTP's safe methods and 2xx acceptance, tracing headers, the guess that a word with a digit is
+an id when keys are related to requests, and the comparison of a third party's replies. Each proposes an experiment or withholds a
+report, except that equal ids make two keys copies.
+
+## Failures on the way
+
+| Run | Result | Causes |
+|---|---|---|
+| Model, 110 scenarios, first run | 14 failed | The model ignored edits. A counter taken for a sequence masked its own cell, which hid a double restock: a counter's own cell is never noise |
+| The same with a page on every key | 4 correct scenarios reported | `redirect_at`, a sum of durations and a last-outcome note counted as surplus. The fourth stays: an atomic revision number that a repeated request raises twice, with a page that shows it, equals a coupon that pays 1 |
+| Default fleet | 33 of 33, 0 of 70 false | A repetition 1.1 s later paired one log line with the other actor's. Masks are now unified by template |
+| PostgreSQL corpus | 2 false | A peak gauge and a windowed limiter counted as double wins |
+| Redis corpus, seed 2 | 8 false | Those, and: a failed `SADD` to a dirty set counted as an escaped refusal; a view count in the response counted as an allocated number; a second token was called dangling although it was stored |
+| Seed 3 | 3 false | Two came back through the next row of the table. The third was an orphan record credited with the winner's id |
+
+## Cost
+
+Over 271 recorded trials, a refutation took 12 runs on average, a proof 27 and a benign verdict 36. Judging itself takes about 15 ms
+per trial, so runs are the whole cost. Thread names stay unmasked when a pool reuses a thread, which causes questions but no reports.
