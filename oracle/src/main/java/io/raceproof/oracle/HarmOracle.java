@@ -23,6 +23,7 @@ import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WorkCounts;
+import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
@@ -173,6 +174,7 @@ public final class HarmOracle {
                     () ->
                         new LostWrites(comparison)
                             .findViolation()
+                            .or(new WriteCycles(comparison)::findViolation)
                             .or(new DerivedWrites(comparison)::findViolation),
                     healings))
         .or(() -> findDecisiveDifference(comparison));

@@ -1,6 +1,5 @@
 package io.raceproof.oracle;
 
-import com.github.luben.zstd.ZstdInputStream;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Reader;
@@ -8,12 +7,7 @@ import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.TrialRecord;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.run.Run;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,12 +32,6 @@ final class RecordedLaboratory implements Laboratory {
     this.record = record;
     record.results().forEach(result -> runs.put(result.experiment(), result.run()));
     record.keys().forEach(facts -> keys.put(facts.key(), facts));
-  }
-
-  static TrialRecord readRecord(Path file) throws IOException {
-    try (InputStream input = new ZstdInputStream(Files.newInputStream(file))) {
-      return Json.decodeValue(input.readAllBytes(), TrialRecord.class);
-    }
   }
 
   /** Returns the strongest judgment of the recorded suspect runs. */

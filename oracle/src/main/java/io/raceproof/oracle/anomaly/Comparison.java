@@ -20,9 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,8 +202,14 @@ public final class Comparison {
                         && other.event().site().frames().equals(step.event().site().frames()));
   }
 
-  public boolean reactsToContention(int actor) {
-    return suspect.getBehavior(actor).steps().stream().anyMatch(this::isContentionStep);
+  /** Whether every actor is accepted and takes no step in reaction to the others. */
+  public boolean areAllUnaware() {
+    return streamActors()
+        .allMatch(
+            actor ->
+                getAcceptance(actor) == Acceptance.ACCEPTED
+                    && suspect.getBehavior(actor).steps().stream()
+                        .noneMatch(this::isContentionStep));
   }
 
   public List<Cell> listDifferences(Observation reference) {
@@ -219,6 +227,17 @@ public final class Comparison {
                     !cell.isState()
                         || !haveSamePattern(findConcreteKey(cell), context.trial().contested())))
         .toList();
+  }
+
+  /** Applies {@code search} to the differences of each key, until it finds something. */
+  public <T> Optional<T> searchKeys(Function<List<Cell>, Optional<T>> search) {
+    return listDifferences().stream()
+        .filter(Cell::isState)
+        .collect(Collectors.groupingBy(Cell::getKey, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(cells -> search.apply(cells).stream())
+        .findFirst();
   }
 
   public Observation findNearestReference() {

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Inputs;
@@ -41,12 +40,7 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   private Optional<Violation> findCells(Predicate<Cell> condition) {
-    if (comparison
-        .streamActors()
-        .anyMatch(
-            actor ->
-                comparison.getAcceptance(actor) != Acceptance.ACCEPTED
-                    || comparison.reactsToContention(actor))) {
+    if (!comparison.areAllUnaware()) {
       return Optional.empty();
     }
     Predicate<Cell> candidate =

@@ -4,46 +4,24 @@ import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
-import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.anomaly.Phrases;
-import io.raceproof.oracle.experiment.Experiment;
-import io.raceproof.oracle.experiment.Probe;
-import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** Finds an acknowledged write that is gone, and copies that end in disagreement. */
+/** Finds an acknowledged write that is gone because of a stale read. */
 public record LostWrites(Comparison comparison) {
   public Optional<Violation> findViolation() {
-    Collection<List<Cell>> keys =
-        comparison.listDifferences().stream()
-            .filter(Cell::isState)
-            .collect(Collectors.groupingBy(Cell::getKey, LinkedHashMap::new, Collectors.toList()))
-            .values();
-    return Stream.<Function<List<Cell>, Optional<Violation>>>of(
-            this::findLostUpdate,
-            this::findDiscardedWrite,
-            this::findOmittedCleanup,
-            this::findInterleavedWrites,
-            this::findDivergedCopy)
-        .flatMap(search -> keys.stream().flatMap(cells -> search.apply(cells).stream()))
-        .findFirst()
-        .or(this::findForeignReadBack);
+    return comparison
+        .searchKeys(this::findLostUpdate)
+        .or(() -> comparison.searchKeys(this::findDiscardedWrite))
+        .or(() -> comparison.searchKeys(this::findOmittedCleanup));
   }
 
   /**
@@ -251,7 +229,7 @@ public record LostWrites(Comparison comparison) {
                                   && serial.isWrittenBy(cell, victim)
                                   && serial.isWrittenBy(cell, edge.getActor()));
       List<Cell> evidence =
-          replaced && areAllAccepted()
+          replaced && comparison.areAllUnaware()
               ? comparison.findEvidence(orphaned.or(cells::contains))
               : List.of();
       List<Cell> orphans = evidence.stream().filter(cell -> !cells.contains(cell)).toList();
@@ -264,209 +242,6 @@ public record LostWrites(Comparison comparison) {
                 Phrases.describeStaleRead(List.of(edge))
                     + " and then overwrites a newer value, so "
                     + Phrases.describeEnding(comparison, orphans)));
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Two actors each replace a key in several commands, and it ends as a mixture. */
-  private Optional<Violation> findInterleavedWrites(List<Cell> cells) {
-    List<Cell> mixed = comparison.findEvidence(cells::contains);
-    boolean replaced =
-        comparison
-                .streamActors()
-                .filter(
-                    actor ->
-                        comparison
-                            .streamFullRuns()
-                            .flatMap(run -> run.streamAccesses(actor))
-                            .anyMatch(
-                                access ->
-                                    access.getType() == AccessType.DELETE
-                                        && comparison.haveSamePattern(
-                                            access.getKey(),
-                                            comparison.findConcreteKey(cells.get(0)))))
-                .count()
-            > 1;
-    boolean lastWriterWins =
-        comparison.getTrial().listFullOrders().stream()
-            .allMatch(
-                order ->
-                    mixed.stream()
-                        .allMatch(
-                            cell ->
-                                comparison
-                                    .getSerialRun(order)
-                                    .agreesOn(
-                                        cell, comparison.getSoloRun(order.get(order.size() - 1)))));
-    if (mixed.isEmpty()
-        || !replaced
-        || !lastWriterWins
-        || mixed.stream().allMatch(cell -> comparison.getSuspect().getValue(cell) == null)
-        || !areAllAccepted()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Violation(
-            Violation.Kind.INTERLEAVED_WRITES,
-            mixed,
-            comparison.getGraph().findWriteDependencies(mixed),
-            "Two requests replace "
-                + cells.get(0).getKey().key()
-                + " in several commands and their writes mix, so "
-                + Phrases.describeEnding(comparison, mixed)));
-  }
-
-  /**
-   * Copies are written from one input under keys that vary with the same id. Here each keeps
-   * another actor's value.
-   */
-  private Optional<Violation> findDivergedCopy(List<Cell> cells) {
-    for (Cell cell : cells) {
-      for (Cell copy : comparison.listDifferences()) {
-        if (copy.isState()
-            && !copy.getKey().equals(cell.getKey())
-            && areAllAccepted()
-            && !comparison.findEvidence(List.of(cell, copy)::contains).isEmpty()
-            && areCopies(cell, copy)) {
-          List<Cell> pair = List.of(cell, copy);
-          return Optional.of(
-              new Violation(
-                  Violation.Kind.DUAL_WRITE,
-                  pair,
-                  comparison.getGraph().findWriteDependencies(pair),
-                  "Two requests write "
-                      + Phrases.describeCell(cell)
-                      + " and its copy "
-                      + Phrases.describeCell(copy)
-                      + " in opposite orders, so they end as "
-                      + comparison.getSuspect().getValue(cell)
-                      + " and "
-                      + comparison.getSuspect().getValue(copy)));
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private boolean areCopies(Cell cell, Cell copy) {
-    List<Observation> solos = comparison.streamActors().map(comparison::getSoloRun).toList();
-    return solos.stream()
-            .allMatch(
-                solo ->
-                    solo.streamWrites(cell).anyMatch(write -> !write.isAddition())
-                        && solo.streamWrites(copy).anyMatch(write -> !write.isAddition())
-                        && ((solo.getValue(cell) == null && solo.getValue(copy) == null)
-                            || solo.collectWords(cell).stream()
-                                .anyMatch(
-                                    word ->
-                                        solo.collectWords(copy).contains(word)
-                                            && !solos.stream()
-                                                .allMatch(
-                                                    other ->
-                                                        other.collectWords(cell).contains(word)))))
-        && varyTogether(cell, copy);
-  }
-
-  /**
-   * Alters each value of one request in turn: the keys must both move or both stay, and move at
-   * least once.
-   */
-  private boolean varyTogether(Cell cell, Cell copy) {
-    Set<String> ids = comparison.getInputs().collectIds(cell.resource());
-    Set<String> copyIds = comparison.getInputs().collectIds(copy.resource());
-    if (!ids.isEmpty() && ids.equals(copyIds)) {
-      return ids.stream()
-          .allMatch(id -> comparison.getInputs().collectArgumentNames(id).size() < 2);
-    }
-    Optional<Event> root = comparison.getSoloBehavior(0).findRoot();
-    List<List<Boolean>> movements =
-        root.stream()
-            .flatMap(
-                entry ->
-                    Inputs.listIds(entry).stream()
-                        .limit(4)
-                        .map(
-                            id ->
-                                new Probe(
-                                    entry.position().traceId(), Map.of(id, Inputs.alterId(id, 1)))))
-            .flatMap(
-                probe ->
-                    comparison
-                        .getObserver()
-                        .observeRaw(Experiment.of(Subject.SEED).withProbe(probe))
-                        .stream())
-            .filter(
-                run ->
-                    run.getBehavior(0).actions().size()
-                        == comparison.getSoloBehavior(0).actions().size())
-            .map(
-                run ->
-                    Stream.of(cell, copy)
-                        .map(
-                            each ->
-                                run.streamWrites(each)
-                                    .noneMatch(
-                                        write -> write.getResource().overlaps(each.resource())))
-                        .toList())
-            .toList();
-    return movements.contains(List.of(true, true))
-        && movements.stream().allMatch(moved -> moved.get(0).equals(moved.get(1)));
-  }
-
-  /**
-   * An actor reads back a key that it has just written, gets another actor's value, and stores
-   * that.
-   */
-  private Optional<Violation> findForeignReadBack() {
-    Observation suspect = comparison.getSuspect();
-    for (StepAccess read :
-        suspect
-            .streamAccesses()
-            .filter(access -> access.getType().isRead() && access.getActor() >= 0)
-            .toList()) {
-      List<StepAccess> writes =
-          suspect
-              .streamAccesses()
-              .filter(
-                  write -> write.isWrite() && write.index() < read.index() && write.overlaps(read))
-              .toList();
-      Optional<StepAccess> own =
-          writes.stream()
-              .filter(write -> write.getActor() == read.getActor() && !write.isAddition())
-              .reduce((earlier, later) -> later);
-      Optional<StepAccess> foreign =
-          own.flatMap(
-              write ->
-                  writes.stream()
-                      .filter(later -> later.index() > write.index() && !later.isAddition())
-                      .findFirst());
-      if (foreign.isEmpty() || !areAllAccepted()) {
-        continue;
-      }
-      List<Cell> cells =
-          comparison.findEvidence(
-              cell ->
-                  comparison.getInputs().belongsToEntity(cell)
-                      && !cell.getKey().equals(read.getKey())
-                      && suspect
-                          .streamWrites(cell)
-                          .anyMatch(
-                              write ->
-                                  write.getActor() == read.getActor()
-                                      && write.index() >= read.index()
-                                      && !write.isAddition()));
-      if (!cells.isEmpty()) {
-        return Optional.of(
-            new Violation(
-                Violation.Kind.INTERLEAVED_WRITES,
-                cells,
-                List.of(new Edge(own.orElseThrow(), foreign.get(), read.index())),
-                Phrases.describeSite(read.getSite())
-                    + " reads back "
-                    + read.getKey().key()
-                    + " after another request has replaced it, so "
-                    + Phrases.describeEnding(comparison, cells)));
       }
     }
     return Optional.empty();
@@ -490,14 +265,5 @@ public record LostWrites(Comparison comparison) {
     return comparison
         .streamSerialRuns()
         .anyMatch(run -> !run.hasActor(victim) && run.agreesOn(cell, comparison.getSuspect()));
-  }
-
-  private boolean areAllAccepted() {
-    return comparison
-        .streamActors()
-        .allMatch(
-            actor ->
-                comparison.getAcceptance(actor) == Acceptance.ACCEPTED
-                    && !comparison.reactsToContention(actor));
   }
 }
