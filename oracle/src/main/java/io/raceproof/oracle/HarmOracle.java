@@ -61,7 +61,9 @@ public final class HarmOracle {
   /** Many schedules end alike, and their experiments need not be repeated. */
   private final Map<List<?>, Judgment> judgmentsByOutcome = new HashMap<>();
 
-  public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
+  private Judgment.@Nullable Undecided openQuestion;
+
+public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
     context =
         new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
     invariants = declarations.invariants().stream().map(InvariantEvaluator::of).toList();
@@ -75,7 +77,13 @@ public final class HarmOracle {
     if (isSerial(compareRun(suspect, context.observer()::observeRaw))) {
       return new Judgment.Harmless();
     }
-    Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
+    context.trial().serialOrders().forEach(order -> context.observer().observeMasked(new Subject.Serial(order)));
+ Comparison estimate = new Comparison(context, suspect, subject -> subject.equals(suspect) ? context.observer().observeByTemplates(subject) : context.observer().observeMasked(subject));
+ // The estimate's answers are unmasked, so they cannot show a refusal.
+ estimate.addReferences(Set.of());
+ boolean serialPaths = estimate.streamFullRuns().anyMatch(run -> estimate.listDifferences(run).isEmpty() && estimate.streamActors().allMatch(actor -> run.getBehavior(actor).actions().equals(estimate.getSuspect().getBehavior(actor).actions())));
+ if (serialPaths && isSerial(estimate)) { return new Judgment.Harmless(); }
+ Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
     List<?> key = summarizeOutcome(comparison.getSuspect());
     Judgment known = judgmentsByOutcome.get(key);
     Judgment judgment =
@@ -154,7 +162,11 @@ public final class HarmOracle {
                 .stream(),
             reversal.stream())
         .min(Comparator.comparing(judgment -> !(judgment instanceof Judgment.Harmful)))
-        .orElseGet(() -> judgeRemainder(comparison, healings));
+        .orElseGet(() -> {
+  // One open question decides the trial, unless a later run confirms a harm.
+  Judgment remainder = openQuestion == null || comparison.matchesReference() ? judgeRemainder(comparison, healings) : openQuestion;
+  openQuestion = remainder instanceof Judgment.Undecided question ? question : openQuestion;
+  return remainder; });
   }
 
   private Optional<Violation> findViolation(Comparison comparison, List<String> healings) {

@@ -144,6 +144,16 @@ public record Healing(Comparison comparison) {
                                 access.type().isWrite()
                                     && comparison.haveSamePattern(
                                         access.resource().withoutField(), key)))
+        .filter(
+            reader ->
+                reader.trace().events().stream()
+                    .noneMatch(
+                        event ->
+                            comparison
+                                .getSuspect()
+                                .streamWrites(cell)
+                                .anyMatch(
+                                    write -> write.getFrames().equals(event.site().frames()))))
         .filter(reader -> probes.bindReader(reader, cell).isEmpty())
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .map(Event::site)

@@ -32,7 +32,7 @@ public record DerivedWrites(Comparison comparison) {
 
   public Optional<Violation> findDuplicateAllocation() {
     return findCells(this::isExclusiveValue)
-        .filter(violation -> !violation.edges().isEmpty())
+        .filter(violation -> violation.edges().stream().anyMatch(edge -> comparison.getSuspect().streamAccesses().anyMatch(read -> read.getType() == AccessType.READ && read.overlaps(edge.source()))))
         .map(
             violation ->
                 violation.withConsequence(

@@ -14,6 +14,7 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,9 +27,9 @@ import java.util.stream.Collectors;
  */
 public record Effects(Comparison comparison) {
   public Optional<Violation> findViolation() {
-    Observation nearest = comparison.findNearestReference();
+    Observation nearest = findReferenceByState();
     List<Cell> evidence = comparison.findEvidence(Effects::isEffect);
-    List<Cell> cells = evidence.isEmpty() ? listEffectsOfRefusedActors() : evidence;
+    List<Cell> cells = evidence.isEmpty() ? listContradictingEffects() : evidence;
     if (cells.isEmpty()) {
       return Optional.empty();
     }
@@ -102,14 +103,39 @@ public record Effects(Comparison comparison) {
             .orElse(violation));
   }
 
-  /** The stores are as if an actor had been refused, yet its effect has happened. */
-  private List<Cell> listEffectsOfRefusedActors() {
-    Observation nearest = comparison.findNearestReference();
-    List<Cell> cells = comparison.listDifferences(nearest);
-    return !comparison.listFullRuns().contains(nearest)
+  /**
+   * The stores are as after one reference, but the effects are not: an actor is refused after its
+   * effect, or has computed it from a stale read.
+   */
+  private List<Cell> listContradictingEffects() {
+    Observation stored = findReferenceByState();
+    List<Cell> cells = comparison.listDifferences(stored);
+    boolean contradicts =
+        !comparison.listFullRuns().contains(stored)
+            || (comparison.areAllUnaware()
+                && !comparison.getSuspect().repeatsIdempotencyKey()
+                && comparison.getSuspect().getCalls().stream()
+                    .anyMatch(
+                        call ->
+                            call.effect() != null
+                                && comparison.getGraph().hasStaleRead(call.getActor()))
+                && !comparison
+                    .findEvidence(
+                        cell -> isEffect(cell) || comparison.getInputs().belongsToEntity(cell))
+                    .isEmpty());
+    return !comparison.matchesReference()
             && cells.stream().allMatch(Effects::isEffect)
+            && contradicts
         ? cells
         : List.of();
+  }
+
+  private Observation findReferenceByState() {
+    return Collections.min(
+        comparison.listReferences(),
+        Comparator.comparingLong(
+            reference ->
+                comparison.listDifferences(reference).stream().filter(Cell::isState).count()));
   }
 
   private Violation addDoubt(Violation violation, OutsideCall surplus, List<OutsideCall> repeats) {

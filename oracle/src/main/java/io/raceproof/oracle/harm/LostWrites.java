@@ -61,7 +61,7 @@ public record LostWrites(Comparison comparison) {
                 .distinct()
                 .count()
             < 2
-        || any.getKey().key().contains(Tokens.NOISE)
+        || suspect.streamAccesses(any).map(StepAccess::getKey).distinct().count() > 1
         || holdsOnlyPath(cells)) {
       return Optional.empty();
     }

@@ -83,7 +83,7 @@ record SurplusWrites(DoubleWins win) {
     }
     boolean told = answered || refusal.filter(Refusal::isDetached).isPresent();
     if (told
-        && win.areCompeting()
+        && haveSeparateIntents()
         && !Collections.disjoint(
             comparison.getInputs().collectIds(cell.resource()),
             comparison.getInputs().collectOwnWords(actor))) {
@@ -119,7 +119,7 @@ record SurplusWrites(DoubleWins win) {
     }
     boolean ownRecord = cell.element() != null || agreeingSoloCount == 1;
     boolean exclusive =
-        win.areCompeting() || (told && win.refusals().size() < comparison.listFullRuns().size());
+        haveSeparateIntents() || (told && win.refusals().size() < comparison.listFullRuns().size());
     return ((told
                 || (ownRecord && cell.element() == null && refusal.serial().getValue(cell) != null))
             && (ownRecord
@@ -167,6 +167,14 @@ record SurplusWrites(DoubleWins win) {
                 .listAnswerDifferences(comparison.getSoloBehavior(actor))
                 .stream()
                 .anyMatch(name -> Objects.equals(answer.get(name), suspect.getValue(cell))));
+  }
+
+  /** Requests that differ only in what leaves no trace are one intent that arrives twice. */
+  private boolean haveSeparateIntents() {
+    Comparison comparison = win.comparison();
+    return win.areCompeting()
+        && !comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
+        && !comparison.getSuspect().repeatsIdempotencyKey();
   }
 
   private static Set<String> collectGeneratedIds(Observation run, Cell cell) {

@@ -20,7 +20,9 @@ final class MaskedValues {
 
   private final Map<Cell, List<String>> textsByLocation = new HashMap<>();
 
-  String getRepresentative(Cell location, String text) {
+  MaskedValues createCopy() { MaskedValues copy = new MaskedValues(); textsByLocation.forEach((location, texts) -> copy.textsByLocation.put(location, new ArrayList<>(texts))); return copy; }
+
+String getRepresentative(Cell location, String text) {
     List<String> texts = textsByLocation.computeIfAbsent(location, unused -> new ArrayList<>());
     return texts.stream()
         .filter(known -> areEquivalent(known, text))

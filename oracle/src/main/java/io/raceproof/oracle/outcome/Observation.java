@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,9 @@ public final class Observation {
     List<Item> items = listItems(run, settings);
     List<Item> masked =
         Item.maskAll(items, run.equals(repetition) ? items : listItems(repetition, settings));
-    for (int index = 0; index < items.size(); index++) {
+    masked.replaceAll(item -> item.kind() != Cell.Kind.STATE || settings.seed.findValue(item.key()).isPresent() || (!run.equals(repetition) && !item.key().key().contains(Tokens.NOISE)) ? item
+  : new Item(item.kind(), new Resource(item.key().store(), settings.getRepresentative(new Cell(Cell.Kind.STATE, new Resource(item.key().store(), "", ""), "", null), item.key().key()), ""), item.leaves()));
+for (int index = 0; index < items.size(); index++) {
       addCells(items.get(index), masked.get(index), settings);
     }
     int itemIndex = run.finalState().entries().size();
@@ -128,6 +131,12 @@ public final class Observation {
   /** Returns the cell of an accepted call. */
   public Cell getCell(OutsideCall call) {
     return Objects.requireNonNull(cellsByCallIndex.get(call.index()));
+  }
+
+  /** Whether two calls carry one idempotency key, which shows that they serve one intent. */
+  public boolean repeatsIdempotencyKey() {
+    Set<String> keys = new HashSet<>();
+    return !calls.stream().flatMap(call -> call.findIdempotencyKey().stream()).allMatch(keys::add);
   }
 
   public boolean hasActor(int actor) {

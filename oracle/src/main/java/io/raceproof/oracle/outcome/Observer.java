@@ -82,7 +82,13 @@ public final class Observer {
         unused -> laboratory.runExperiment(experiment).map(run -> maskRun(experiment, run)));
   }
 
-  public Observation observeMasked(Subject subject) {
+  /** Masks only the noise that other runs have shown, which needs no repetition. */
+public Observation observeByTemplates(Subject subject) {
+ Run run = observeRaw(subject).getRun();
+ return new Observation(subject, run, run, rawSettings.withMasks(Objects.requireNonNullElse(unmaskedCells, Set.of()), maskedValues.createCopy()));
+}
+
+public Observation observeMasked(Subject subject) {
     return observeMasked(Experiment.of(subject)).orElseThrow();
   }
 
