@@ -6,6 +6,7 @@ import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Violation;
+import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Observation;
@@ -20,6 +21,7 @@ import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Proves a violation's cause by a counterfactual run, and places it in the code. */
@@ -83,9 +86,16 @@ record Attribution(Comparison comparison, Violation violation) {
   private Stream<Subject> streamCounterfactuals() {
     Subject.Suspect suspect = (Subject.Suspect) comparison.getSuspect().getSubject();
     int actor = getEdge().getActor();
+    List<RunStep> steps = comparison.getSuspect().getRun().steps();
     return Stream.of(
             getEdge().source().index(),
-            comparison.getSuspect().streamAccesses(actor).findFirst().orElseThrow().index())
+            IntStream.range(0, steps.size())
+                .filter(
+                    index ->
+                        steps.get(index).actorIndex() == actor
+                            && Behavior.isOperation(steps.get(index)))
+                .findFirst()
+                .orElseThrow())
         .map(index -> new Subject.Counterfactual(suspect, actor, index));
   }
 

@@ -47,6 +47,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the suspect runs of one trial, by experiments and declarations only. docs/harms.md states
@@ -63,7 +64,7 @@ public final class HarmOracle {
 
   private Judgment.@Nullable Undecided openQuestion;
 
-public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
+  public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
     context =
         new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
     invariants = declarations.invariants().stream().map(InvariantEvaluator::of).toList();
@@ -77,13 +78,38 @@ public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory)
     if (isSerial(compareRun(suspect, context.observer()::observeRaw))) {
       return new Judgment.Harmless();
     }
-    context.trial().serialOrders().forEach(order -> context.observer().observeMasked(new Subject.Serial(order)));
- Comparison estimate = new Comparison(context, suspect, subject -> subject.equals(suspect) ? context.observer().observeByTemplates(subject) : context.observer().observeMasked(subject));
- // The estimate's answers are unmasked, so they cannot show a refusal.
- estimate.addReferences(Set.of());
- boolean serialPaths = estimate.streamFullRuns().anyMatch(run -> estimate.listDifferences(run).isEmpty() && estimate.streamActors().allMatch(actor -> run.getBehavior(actor).actions().equals(estimate.getSuspect().getBehavior(actor).actions())));
- if (serialPaths && isSerial(estimate)) { return new Judgment.Harmless(); }
- Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
+    context
+        .trial()
+        .serialOrders()
+        .forEach(order -> context.observer().observeMasked(new Subject.Serial(order)));
+    Comparison estimate =
+        new Comparison(
+            context,
+            suspect,
+            subject ->
+                subject.equals(suspect)
+                    ? context.observer().observeByTemplates(subject)
+                    : context.observer().observeMasked(subject));
+    // The estimate's answers are unmasked, so they cannot show a refusal.
+    estimate.addReferences(Set.of());
+    boolean serialPaths =
+        estimate
+            .streamFullRuns()
+            .anyMatch(
+                run ->
+                    estimate.listDifferences(run).isEmpty()
+                        && estimate
+                            .streamActors()
+                            .allMatch(
+                                actor ->
+                                    run.getBehavior(actor)
+                                        .actions()
+                                        .equals(
+                                            estimate.getSuspect().getBehavior(actor).actions())));
+    if (serialPaths && isSerial(estimate)) {
+      return new Judgment.Harmless();
+    }
+    Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
     List<?> key = summarizeOutcome(comparison.getSuspect());
     Judgment known = judgmentsByOutcome.get(key);
     Judgment judgment =
@@ -162,11 +188,17 @@ public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory)
                 .stream(),
             reversal.stream())
         .min(Comparator.comparing(judgment -> !(judgment instanceof Judgment.Harmful)))
-        .orElseGet(() -> {
-  // One open question decides the trial, unless a later run confirms a harm.
-  Judgment remainder = openQuestion == null || comparison.matchesReference() ? judgeRemainder(comparison, healings) : openQuestion;
-  openQuestion = remainder instanceof Judgment.Undecided question ? question : openQuestion;
-  return remainder; });
+        .orElseGet(
+            () -> {
+              // One open question decides the trial, unless a later run confirms a harm.
+              Judgment remainder =
+                  openQuestion == null || comparison.matchesReference()
+                      ? judgeRemainder(comparison, healings)
+                      : openQuestion;
+              openQuestion =
+                  remainder instanceof Judgment.Undecided question ? question : openQuestion;
+              return remainder;
+            });
   }
 
   private Optional<Violation> findViolation(Comparison comparison, List<String> healings) {

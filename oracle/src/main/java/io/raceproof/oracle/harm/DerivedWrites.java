@@ -12,6 +12,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,18 @@ public record DerivedWrites(Comparison comparison) {
 
   public Optional<Violation> findDuplicateAllocation() {
     return findCells(this::isExclusiveValue)
-        .filter(violation -> violation.edges().stream().anyMatch(edge -> comparison.getSuspect().streamAccesses().anyMatch(read -> read.getType() == AccessType.READ && read.overlaps(edge.source()))))
+        .filter(
+            violation ->
+                violation.edges().stream()
+                    .anyMatch(
+                        edge ->
+                            comparison
+                                .getSuspect()
+                                .streamAccesses()
+                                .anyMatch(
+                                    read ->
+                                        read.getType() == AccessType.READ
+                                            && read.overlaps(edge.source()))))
         .map(
             violation ->
                 violation.withConsequence(

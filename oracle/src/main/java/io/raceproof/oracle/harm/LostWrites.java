@@ -8,7 +8,6 @@ import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
-import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import java.util.Comparator;
 import java.util.List;

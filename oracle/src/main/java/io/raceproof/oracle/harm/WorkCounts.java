@@ -30,7 +30,14 @@ public record WorkCounts(Comparison comparison) {
     boolean undisturbedPath =
         comparison
             .streamActors()
-            .anyMatch(actor -> comparison.getSoloRun(actor).listDifferences(comparison.getSeed()).stream().anyMatch(other -> cell.element() == null ? other.equals(cell) : other.getKey().equals(cell.getKey())));
+            .anyMatch(
+                actor ->
+                    comparison.getSoloRun(actor).listDifferences(comparison.getSeed()).stream()
+                        .anyMatch(
+                            other ->
+                                cell.element() == null
+                                    ? other.equals(cell)
+                                    : other.getKey().equals(cell.getKey())));
     boolean allAccepted =
         comparison
             .streamActors()

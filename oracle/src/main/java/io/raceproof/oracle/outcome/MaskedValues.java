@@ -20,9 +20,14 @@ final class MaskedValues {
 
   private final Map<Cell, List<String>> textsByLocation = new HashMap<>();
 
-  MaskedValues createCopy() { MaskedValues copy = new MaskedValues(); textsByLocation.forEach((location, texts) -> copy.textsByLocation.put(location, new ArrayList<>(texts))); return copy; }
+  MaskedValues createCopy() {
+    MaskedValues copy = new MaskedValues();
+    textsByLocation.forEach(
+        (location, texts) -> copy.textsByLocation.put(location, new ArrayList<>(texts)));
+    return copy;
+  }
 
-String getRepresentative(Cell location, String text) {
+  String getRepresentative(Cell location, String text) {
     List<String> texts = textsByLocation.computeIfAbsent(location, unused -> new ArrayList<>());
     return texts.stream()
         .filter(known -> areEquivalent(known, text))

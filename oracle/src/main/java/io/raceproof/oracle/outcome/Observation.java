@@ -69,9 +69,26 @@ public final class Observation {
     List<Item> items = listItems(run, settings);
     List<Item> masked =
         Item.maskAll(items, run.equals(repetition) ? items : listItems(repetition, settings));
-    masked.replaceAll(item -> item.kind() != Cell.Kind.STATE || settings.seed.findValue(item.key()).isPresent() || (!run.equals(repetition) && !item.key().key().contains(Tokens.NOISE)) ? item
-  : new Item(item.kind(), new Resource(item.key().store(), settings.getRepresentative(new Cell(Cell.Kind.STATE, new Resource(item.key().store(), "", ""), "", null), item.key().key()), ""), item.leaves()));
-for (int index = 0; index < items.size(); index++) {
+    masked.replaceAll(
+        item ->
+            item.kind() != Cell.Kind.STATE
+                    || settings.seed.findValue(item.key()).isPresent()
+                    || (!run.equals(repetition) && !item.key().key().contains(Tokens.NOISE))
+                ? item
+                : new Item(
+                    item.kind(),
+                    new Resource(
+                        item.key().store(),
+                        settings.getRepresentative(
+                            new Cell(
+                                Cell.Kind.STATE,
+                                new Resource(item.key().store(), "", ""),
+                                "",
+                                null),
+                            item.key().key()),
+                        ""),
+                    item.leaves()));
+    for (int index = 0; index < items.size(); index++) {
       addCells(items.get(index), masked.get(index), settings);
     }
     int itemIndex = run.finalState().entries().size();

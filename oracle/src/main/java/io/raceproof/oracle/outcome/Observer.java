@@ -83,12 +83,17 @@ public final class Observer {
   }
 
   /** Masks only the noise that other runs have shown, which needs no repetition. */
-public Observation observeByTemplates(Subject subject) {
- Run run = observeRaw(subject).getRun();
- return new Observation(subject, run, run, rawSettings.withMasks(Objects.requireNonNullElse(unmaskedCells, Set.of()), maskedValues.createCopy()));
-}
+  public Observation observeByTemplates(Subject subject) {
+    Run run = observeRaw(subject).getRun();
+    return new Observation(
+        subject,
+        run,
+        run,
+        rawSettings.withMasks(
+            Objects.requireNonNullElse(unmaskedCells, Set.of()), maskedValues.createCopy()));
+  }
 
-public Observation observeMasked(Subject subject) {
+  public Observation observeMasked(Subject subject) {
     return observeMasked(Experiment.of(subject)).orElseThrow();
   }
 
