@@ -62,6 +62,7 @@ public final class HarmOracle {
   /** Many schedules end alike, and their experiments need not be repeated. */
   private final Map<List<?>, Judgment> judgmentsByOutcome = new HashMap<>();
 
+  private final Map<Subject, List<Cell>> harmedCells = new HashMap<>();
   private Judgment.@Nullable Undecided openQuestion;
 
   public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
@@ -118,14 +119,31 @@ public final class HarmOracle {
     return judgment;
   }
 
-  /** Whether two runs take the same steps and end alike, apart from noise. */
+  /**
+   * Whether {@code second} does the same work as the harmful run {@code first}, and leaves the
+   * harmed cells alike. Other cells may differ, as with the id of another process.
+   */
   public boolean haveSameOutcome(Subject first, Subject second) {
+    Observation expected = context.observer().observeMasked(first);
+    List<Cell> cells = Objects.requireNonNull(harmedCells.get(first));
     return Stream.<Function<Subject, Observation>>of(
-            context.observer()::observeRaw, context.observer()::observeMasked)
+            context.observer()::observeByTemplates, context.observer()::observeMasked)
+        .map(observation -> observation.apply(second))
         .anyMatch(
-            observation ->
-                summarizeOutcome(observation.apply(first))
-                    .equals(summarizeOutcome(observation.apply(second))));
+            actual ->
+                context.trial().listActors().stream()
+                        .allMatch(
+                            actor ->
+                                actual
+                                    .getBehavior(actor)
+                                    .actions()
+                                    .equals(expected.getBehavior(actor).actions()))
+                    && cells.stream()
+                        .allMatch(
+                            cell ->
+                                cell.element() == null || !cell.isState()
+                                    ? actual.agreesOn(cell, expected)
+                                    : actual.countElements(cell) == expected.countElements(cell)));
   }
 
   private List<?> summarizeOutcome(Observation outcome) {
@@ -364,6 +382,7 @@ public final class HarmOracle {
               + " may repair that and did not reach the key in the sandbox",
           Remedies.declareCell(comparison, found.cells().get(0)));
     }
+    harmedCells.put(comparison.getSuspect().getSubject(), found.cells());
     return new Attribution(comparison, consequence.map(found::withConsequence).orElse(found))
         .createJudgment();
   }

@@ -192,6 +192,14 @@ public final class Observation {
     return cells.keySet().stream();
   }
 
+  /** Counts the elements of the collection that {@code cell} belongs to. */
+  public long countElements(Cell cell) {
+    return streamCells()
+        .filter(other -> other.element() != null && other.hasSameLocation(cell))
+        .mapToLong(other -> findNumber(other).orElseThrow().longValue())
+        .sum();
+  }
+
   public boolean agreesOn(Cell cell, Observation other) {
     return Objects.equals(cells.get(cell), other.cells.get(cell));
   }
