@@ -23,7 +23,7 @@ final class Alerts {
       List<String> failingFindingIds) {
     List<String> alerts = new ArrayList<>(NodeAlerts.listAlerts(nodes));
     if (emitters.stream().noneMatch(emitter -> emitter.state() == EmitterStatus.State.LIVE)) {
-      alerts.add("No emitter is sending events, so nothing is being watched.");
+      alerts.add("No service is sending events, so nothing is being watched.");
     }
     alerts.addAll(
         SilentEmitters.describeEmitters(

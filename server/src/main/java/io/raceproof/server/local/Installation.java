@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
 /** The files of this installation, which {@code bin/raceproof} names in system properties. */
 public record Installation(Path root, Path stateDirectory) {
   static final String MAIN_CLASS = "io.raceproof.server.cli.Main";
+  private static final String DEFAULT_STATE_PATH = ".raceproof";
 
   public static Installation getCurrent() {
     Path root = Path.of(System.getProperty("raceproof.root", "")).toAbsolutePath();
     return new Installation(
         root,
-        Path.of(System.getProperty("raceproof.home", root.resolve(".raceproof").toString()))
+        Path.of(System.getProperty("raceproof.home", root.resolve(DEFAULT_STATE_PATH).toString()))
             .toAbsolutePath());
+  }
+
+  public boolean hasDefaultStateDirectory() {
+    return stateDirectory.equals(root.resolve(DEFAULT_STATE_PATH));
   }
 
   public Path getAgentJar() {

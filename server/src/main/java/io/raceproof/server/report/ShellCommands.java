@@ -20,6 +20,7 @@ public record ShellCommands(String program, String apiOptions, String configurat
     String program = quotePath(installation.root().resolve("bin/raceproof"));
     return new ShellCommands(
         Files.isDirectory(installation.getLocalCatalog().directory())
+                && !installation.hasDefaultStateDirectory()
             ? "RACEPROOF_HOME=" + quotePath(installation.stateDirectory()) + " " + program
             : program,
         " --api "

@@ -75,11 +75,12 @@ public final class StatusReport {
             rows.add(
                 List.of(
                     String.join(", ", names),
-                    "No. " + cause.getDescription() + "; " + cause.getRemedy() + ".")));
+                    "no",
+                    cause.getDescription() + "; " + cause.getRemedy() + ".")));
     if (!watchedNames.isEmpty()) {
-      rows.add(List.of(String.join(", ", watchedNames), "Yes."));
+      rows.add(List.of(String.join(", ", watchedNames), "yes", ""));
     }
-    return new Table(List.of("services", "watched now"), rows);
+    return new Table(List.of("services", "watched now", "cause"), rows);
   }
 
   /** Returns the sections that have rows. */

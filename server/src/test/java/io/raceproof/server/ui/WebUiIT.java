@@ -173,7 +173,7 @@ class WebUiIT {
     browser.get(node.url + "/coverage");
 
     assertThat(listTexts(".alerts li"))
-        .contains("No emitter is sending events, so nothing is being watched.");
+        .contains("No service is sending events, so nothing is being watched.");
   }
 
   @Test
@@ -300,7 +300,7 @@ class WebUiIT {
   void openCoveragePageFollowsTheCluster(@TempDir Path nodeDirectory) throws IOException {
     try (TestNode other = new TestNode(nodeDirectory, null)) {
       browser.get(other.url + "/coverage");
-      waitForText("checkout\tNo. No running instance has the agent attached");
+      waitForText("checkout\tno\tNo running instance has the agent attached");
 
       Files.writeString(other.configurationFile, "service: {}");
 
