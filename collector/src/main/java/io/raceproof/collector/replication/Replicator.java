@@ -59,6 +59,7 @@ public final class Replicator {
   private final List<BatchId> unreadableIds = new ArrayList<>();
   private final Set<Long> seenIncarnations = new HashSet<>();
   private long repairBytesInFlight;
+  private boolean firstEpoch = true;
 
   public Replicator(
       Platform platform, CollectorSettings settings, BatchLog log, Peers peers, Shuffler shuffler) {
@@ -154,9 +155,12 @@ public final class Replicator {
    */
   public void startEpoch() {
     // Any collector that this process has seen alive may hold the other copy of a recovered batch.
+    // So may one that lost its disk before this process started.
     boolean repairsRecovered =
         seenIncarnations.removeIf(incarnation -> !peers.isActive(incarnation))
-            || peers.isSelfDraining();
+            || peers.isSelfDraining()
+            || firstEpoch;
+    firstEpoch = false;
     for (LogEntry entry :
         log.listEntries(
             entry ->

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest {
   private final Simulation simulation = new Simulation(1, Mutation.NONE);
@@ -103,8 +104,9 @@ class MembershipChangeTest {
     cluster.controller.setAccepting(true);
   }
 
-  @Test
-  void emptyCollectorIsReadyOnlyAfterCopiesAreRestored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyCollectorIsReadyOnlyAfterCopiesAreRestored(boolean peerRestarts) {
     cluster.queue.runFor(30 * SECOND);
     List<History.SentBatch> acknowledged =
         cluster.history.batches.values().stream()
@@ -114,7 +116,10 @@ class MembershipChangeTest {
     restarted.losePower();
     restarted.installEmptyDisk();
     restarted.startProcess();
-
+    if (peerRestarts) {
+      cluster.collectors.get(1).losePower();
+      cluster.collectors.get(1).startProcess();
+    }
     while (!restarted.node.isReady()) {
       cluster.queue.runFor(SECOND / 100);
     }
