@@ -4,7 +4,6 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +107,13 @@ public final class ResourceShard {
     memoryBytes = byteCount;
   }
 
-  public List<PatternUsage> listPatternUsages() {
-    return profiles.listPatternUsages();
+  public boolean hasSeenPattern(long patternId) {
+    return profiles.hasSeenPattern(patternId);
+  }
+
+  /** Whether a key of the pattern had a {@code WRITE}, or an {@code INCREMENT} other than by 1. */
+  public boolean isRewritten(long patternId) {
+    return profiles.isRewritten(patternId);
   }
 
   /** Returns each site's latest read that found a value, among the key's recent accesses. */

@@ -30,8 +30,8 @@ final class SiteOperation {
   /** The locks held, and in bit 0 whether the site is detached. */
   final long taskDigest;
 
-  /** Whether no further access can change the usage of the site's pattern. */
-  boolean usageFinal;
+  /** Whether no further access can change whether the site's pattern is rewritten. */
+  boolean patternRecorded;
 
   private boolean charged;
   private long examplePathId;

@@ -5,22 +5,20 @@ import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.protocol.witness.Signature;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The profiles of the sites and the usage of the key patterns that a shard has seen. Not
+ * The profiles of the sites that a shard has seen, and which key patterns they rewrite. Not
  * thread-safe.
  */
 final class SiteProfiles {
   private static final int MAX_SITE_COUNT = 1 << 16;
   private static final int MAX_PATTERN_COUNT = 1 << 14;
 
-  /** Sites with unbounded patterns may fill the usage table only up to this size. */
+  /** Sites with unbounded patterns may fill the pattern table only up to this size. */
   private static final int MAX_UNBOUNDED_PATTERN_COUNT = 1 << 10;
 
   private static final int CACHE_SIZE = 1 << 14;
@@ -28,7 +26,7 @@ final class SiteProfiles {
   // A direct-mapped cache, because each conflict looks up its sites several times.
   private final long[] cachedSiteIds = new long[CACHE_SIZE];
   private final @Nullable SiteProfile[] cachedProfiles = new SiteProfile[CACHE_SIZE];
-  private final Map<Long, PatternUsage> usages = new HashMap<>();
+  private final Map<Long, Boolean> rewrittenByPatternId = new HashMap<>();
   private final GenerationalMap<SiteProfile> profiles = new GenerationalMap<>(MAX_SITE_COUNT);
   private final GenerationalMap<PathExamples> pathsByCode = new GenerationalMap<>(MAX_SITE_COUNT);
 
@@ -55,11 +53,11 @@ final class SiteProfiles {
         () -> new SiteProfile(pathsByCode.getOrCreate(site.codeId(), PathExamples::new)));
   }
 
-  /** Records the usage of the access's pattern, and returns its shared operation. */
+  /** Records the access's pattern, and returns its shared operation. */
   SiteOperation registerAccess(AccessView access) {
     SiteOperation operation = internOperation(access.getSite(), access.getType());
-    if (!operation.usageFinal) {
-      recordUsage(operation, describeUsage(access));
+    if (!operation.patternRecorded) {
+      recordPattern(operation, access.getSite().patternId(), isRewrite(access));
     }
     return operation;
   }
@@ -84,22 +82,14 @@ final class SiteProfiles {
     return operation;
   }
 
-  private void recordUsage(SiteOperation operation, PatternUsage usage) {
-
-    PatternUsage known = usages.get(usage.patternId());
-    if (known != null) {
-      PatternUsage merged = known.merge(usage);
-      if (!merged.equals(known)) {
-        usages.put(usage.patternId(), merged);
-      }
-    } else if (usages.size()
-        < (operation.profile.hasUnboundedPatterns()
-            ? MAX_UNBOUNDED_PATTERN_COUNT
-            : MAX_PATTERN_COUNT)) {
-      usages.put(usage.patternId(), usage);
+  private void recordPattern(SiteOperation operation, long patternId, boolean rewrite) {
+    boolean known = hasSeenPattern(patternId);
+    int maxPatternCount =
+        operation.profile.hasUnboundedPatterns() ? MAX_UNBOUNDED_PATTERN_COUNT : MAX_PATTERN_COUNT;
+    if (known || rewrittenByPatternId.size() < maxPatternCount) {
+      rewrittenByPatternId.merge(patternId, rewrite, Boolean::logicalOr);
     }
-    operation.usageFinal =
-        known != null && (operation.type != AccessType.INCREMENT || usage.rewritten());
+    operation.patternRecorded = known && (operation.type != AccessType.INCREMENT || rewrite);
   }
 
   Signature getSignature(Conflict conflict) {
@@ -113,22 +103,21 @@ final class SiteProfiles {
         later.site().siteId());
   }
 
-  List<PatternUsage> listPatternUsages() {
-    return List.copyOf(usages.values());
+  boolean hasSeenPattern(long patternId) {
+    return rewrittenByPatternId.containsKey(patternId);
   }
 
-  private static PatternUsage describeUsage(AccessView access) {
+  boolean isRewritten(long patternId) {
+    return rewrittenByPatternId.getOrDefault(patternId, false);
+  }
+
+  private static boolean isRewrite(AccessView access) {
     AccessType type = access.getType();
-    boolean read = type == AccessType.READ;
     boolean byOne =
         access.getAfter().hasNumber()
             && access.getBefore().kind() != ValueSummary.Kind.UNKNOWN
             && access.getAfter().number() - access.getBefore().number() == 1;
-    return new PatternUsage(
-        access.getSite().patternId(),
-        read,
-        type == AccessType.UPDATE || (read && access.getSite().detached()),
-        type == AccessType.WRITE
-            || (type == AccessType.INCREMENT && !byOne && !access.isIndeterminate()));
+    return type == AccessType.WRITE
+        || (type == AccessType.INCREMENT && !byOne && !access.isIndeterminate());
   }
 }

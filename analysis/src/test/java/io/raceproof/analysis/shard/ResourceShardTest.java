@@ -11,7 +11,6 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
-import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,8 +49,7 @@ class ResourceShardTest {
               assertThat(witness.missingEvidence()).isEmpty();
             });
     assertThat(history.occurrenceCount).isEqualTo(1);
-    assertThat(history.shard.listPatternUsages())
-        .containsExactly(new PatternUsage(7, true, false, true));
+    assertThat(history.shard.isRewritten(7)).isTrue();
   }
 
   @ParameterizedTest
@@ -270,8 +269,8 @@ class ResourceShardTest {
     history.startRequest(KEY, 0).addIncrement(6, 1, 2);
 
     assertThat(history.runShard()).isEmpty();
-    assertThat(history.shard.listPatternUsages())
-        .containsExactly(new PatternUsage(7, false, false, false));
+    assertThat(history.shard.hasSeenPattern(7)).isTrue();
+    assertThat(history.shard.isRewritten(7)).isFalse();
   }
 
   @Test
@@ -348,7 +347,7 @@ class ResourceShardTest {
     assertThat(history.runShard())
         .extracting(witness -> witness.signature().patternId())
         .containsOnly(Signature.ANY_PATTERN);
-    assertThat(history.shard.listPatternUsages()).hasSize(1024);
+    assertThat(LongStream.rangeClosed(1, 5000).filter(history.shard::hasSeenPattern)).hasSize(1024);
   }
 
   @ParameterizedTest

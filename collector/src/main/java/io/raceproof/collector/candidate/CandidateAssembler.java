@@ -110,7 +110,7 @@ final class CandidateAssembler {
       startLookup(job, view, searched);
       return;
     }
-    Candidate candidate = job.assembly.findCandidate(view, result);
+    Candidate candidate = job.assembly.findCandidate(view);
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
       job.busy = false;

@@ -103,7 +103,7 @@ final class CandidateAssembly {
    *
    * @param view the windows as they were before the last round of lookups began
    */
-  @Nullable Candidate findCandidate(WindowView view, LookupResult lastResult) {
+  @Nullable Candidate findCandidate(WindowView view) {
     List<Trace> traces = new ArrayList<>(closure.listRequiredTraces());
     List<Completeness> parts =
         new ArrayList<>(List.of(TraceCompleteness.judgeWitness(offer.witness(), view, traces)));
@@ -139,11 +139,7 @@ final class CandidateAssembly {
       return null;
     }
     traces.removeIf(trace -> trace.events().isEmpty());
-    Set<Long> patternIds =
-        TraceCompleteness.listPatternIds(
-            traces.stream().flatMap(trace -> trace.events().stream()).toList());
-    return new Candidate(
-        offer.witness(), traces, List.copyOf(missing), lastResult.mergeUsages(patternIds));
+    return new Candidate(offer.witness(), traces, List.copyOf(missing));
   }
 
   private Completeness judgeTrace(Trace trace, WindowView view) {

@@ -128,7 +128,7 @@ public final class TraceCompleteness {
         .orElse(0);
   }
 
-  static Set<Long> listPatternIds(List<Event> events) {
+  private static Set<Long> listPatternIds(List<Event> events) {
     return events.stream()
         .flatMap(event -> event.accesses().stream())
         .map(access -> KeyPattern.hashPattern(access.resource().key()))

@@ -10,7 +10,6 @@ import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.OperationQuery;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -120,10 +119,9 @@ public final class LookupClient {
       return;
     }
     List<Event> events = new ArrayList<>();
-    List<PatternUsage> usages = new ArrayList<>();
+
     for (PeerMessage.LookupReply reply : lookup.replies.values()) {
       events.addAll(reply.events());
-      usages.addAll(reply.patternUsages());
     }
     List<MissingEvidence> missing =
         unread.stream()
@@ -136,6 +134,6 @@ public final class LookupClient {
                         id.sequence(),
                         "a batch has no readable copy, or lies past the size limit of a trace"))
             .toList();
-    lookup.onResult.accept(new LookupResult(events, missing, usages));
+    lookup.onResult.accept(new LookupResult(events, missing));
   }
 }

@@ -11,14 +11,12 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +42,13 @@ public final class LookupServer {
   private final BatchLog log;
   private final Peers peers;
   private final Worker worker;
-  private final Supplier<List<PatternUsage>> patternUsages;
+
   private final Set<RequestId> running = new HashSet<>();
 
-  public LookupServer(
-      BatchLog log, Peers peers, Worker worker, Supplier<List<PatternUsage>> patternUsages) {
+  public LookupServer(BatchLog log, Peers peers, Worker worker) {
     this.log = log;
     this.peers = peers;
     this.worker = worker;
-    this.patternUsages = patternUsages;
   }
 
   public void handleRequest(Member sender, PeerMessage.LookupRequest request) {
@@ -84,7 +80,6 @@ public final class LookupServer {
         matches.stream().limit(MAX_MESSAGE_BATCH_COUNT).forEach(entries::add);
       }
     }
-    List<PatternUsage> usages = patternUsages.get();
     if (searches.isEmpty()) {
       List<BatchId> matchingIds =
           Stream.concat(unread.stream(), entries.stream().map(LogEntry::getBatchId)).toList();
@@ -102,13 +97,12 @@ public final class LookupServer {
                           true,
                           List.of(),
                           List.of(),
-                          matchingIds,
-                          usages));
+                          matchingIds));
                 }
               });
     }
     worker.submitTask(
-        () -> readEvents(request, entries, searches, unread, usages),
+        () -> readEvents(request, entries, searches, unread),
         reply -> {
           running.remove(id);
           peers.sendMessage(sender, reply);
@@ -123,8 +117,7 @@ public final class LookupServer {
       PeerMessage.LookupRequest request,
       Set<LogEntry> entries,
       List<OperationSearch> searches,
-      List<BatchId> unread,
-      List<PatternUsage> usages) {
+      List<BatchId> unread) {
     LongHashSet ids = new LongHashSet();
     request.keys().forEach(key -> ids.add(key.id()));
     List<Event> events = new ArrayList<>();
@@ -161,7 +154,7 @@ public final class LookupServer {
     }
     searches.forEach(search -> events.addAll(search.readMatches()));
     return new PeerMessage.LookupReply(
-        request.epoch(), request.requestId(), false, events, read, unread, usages);
+        request.epoch(), request.requestId(), false, events, read, unread);
   }
 
   /**

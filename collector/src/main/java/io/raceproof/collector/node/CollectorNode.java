@@ -100,8 +100,7 @@ public final class CollectorNode {
         new CandidatePipeline(
             platform, settings, lookupClient, windows::getView, lateAccesses::overlapsWitness);
     shards = new ShardHost(peers, settings, lateAccesses, candidates::addWitness);
-    lookupServer =
-        new LookupServer(log, peers, platform.createWorker("lookup"), shards::listPatternUsages);
+    lookupServer = new LookupServer(log, peers, platform.createWorker("lookup"));
     controller =
         new ControllerLink(
             platform, peers, owner, this::installMap, this::getStatus, this::getHealth);

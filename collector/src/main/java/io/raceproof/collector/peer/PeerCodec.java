@@ -9,7 +9,6 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.EventCodec;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -163,14 +162,6 @@ public final class PeerCodec {
             writer.writeVarLong(id.sequence());
           });
     }
-    writer.writeList(
-        reply.patternUsages(),
-        usage -> {
-          writer.writeLong(usage.patternId());
-          writer.writeBoolean(usage.read());
-          writer.writeBoolean(usage.consumed());
-          writer.writeBoolean(usage.rewritten());
-        });
   }
 
   private static PeerMessage.LookupReply readLookupReply(ByteReader reader) {
@@ -182,14 +173,7 @@ public final class PeerCodec {
         reader.readBoolean(),
         reader.readList(() -> codec.readNext(reader, reader)),
         reader.readList(ids),
-        reader.readList(ids),
-        reader.readList(
-            () ->
-                new PatternUsage(
-                    reader.readLong(),
-                    reader.readBoolean(),
-                    reader.readBoolean(),
-                    reader.readBoolean())));
+        reader.readList(ids));
   }
 
   private static void writeProgress(ByteWriter writer, PeerMessage.Progress progress) {

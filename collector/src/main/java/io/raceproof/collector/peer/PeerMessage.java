@@ -6,7 +6,6 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.witness.PatternUsage;
 import java.util.List;
 
 /** A message between collectors. Handling any of them twice is harmless. */
@@ -137,7 +136,6 @@ public sealed interface PeerMessage {
       boolean interim,
       List<Event> events,
       List<BatchId> readBatches,
-      List<BatchId> unreadBatches,
-      List<PatternUsage> patternUsages)
+      List<BatchId> unreadBatches)
       implements Fenced {}
 }

@@ -15,7 +15,6 @@ import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.witness.MissingEvidence;
-import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -166,7 +165,7 @@ public final class ShardHost {
     }
     lateAccesses.advanceTo(sealedMicros);
     unpairedAccesses
-        .takeWitnesses(sealedMicros, this::listPatternUsages)
+        .takeWitnesses(sealedMicros, this::mayBeRewritten)
         .forEach(witness -> listener.onWitness(witness, 0));
     for (Shard shard : shards) {
       if (sealedMicros > 0 && shard.countedThroughMicros == Long.MAX_VALUE) {
@@ -218,8 +217,9 @@ public final class ShardHost {
             true);
   }
 
-  public List<PatternUsage> listPatternUsages() {
-    return shards.stream().flatMap(shard -> shard.resources.listPatternUsages().stream()).toList();
+  private boolean mayBeRewritten(long patternId) {
+    return shards.stream().anyMatch(shard -> shard.resources.isRewritten(patternId))
+        || shards.stream().noneMatch(shard -> shard.resources.hasSeenPattern(patternId));
   }
 
   /** See {@link ResourceShard#listLatestReads}. Empty for a key of another collector. */

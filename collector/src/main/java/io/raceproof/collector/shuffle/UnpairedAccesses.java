@@ -7,7 +7,6 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
-import io.raceproof.protocol.witness.PatternUsage;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
@@ -17,9 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 
 /**
  * Makes incomplete witnesses of the accesses that arrive after retention has removed their possible
@@ -64,7 +61,7 @@ final class UnpairedAccesses {
   }
 
   /** Returns the new witnesses, except on patterns that are only read. */
-  List<Witness> takeWitnesses(long newWatermarkMicros, Supplier<List<PatternUsage>> usages) {
+  List<Witness> takeWitnesses(long newWatermarkMicros, LongPredicate mayBeRewritten) {
     watermarkMicros = Math.max(watermarkMicros, newWatermarkMicros);
     if (pending.isEmpty()) {
       if (watermarkMicros - lastAddedMicros > minDelayMicros) {
@@ -72,21 +69,16 @@ final class UnpairedAccesses {
       }
       return List.of();
     }
-    Map<Long, PatternUsage> usagesById =
-        usages.get().stream()
-            .collect(
-                Collectors.toMap(PatternUsage::patternId, usage -> usage, PatternUsage::merge));
     List<Witness> witnesses =
         pending.stream()
-            .filter(item -> mayConflict(item.access, usagesById.get(item.access.patternId())))
+            .filter(
+                item ->
+                    item.access.type() != AccessType.READ
+                        || mayBeRewritten.test(item.access.patternId()))
             .map(this::createWitness)
             .toList();
     pending.clear();
     return witnesses;
-  }
-
-  private static boolean mayConflict(AccessRecord access, @Nullable PatternUsage usage) {
-    return access.type() != AccessType.READ || usage == null || usage.rewritten();
   }
 
   private Witness createWitness(Pending item) {

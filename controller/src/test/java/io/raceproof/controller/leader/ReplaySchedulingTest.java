@@ -108,7 +108,7 @@ class ReplaySchedulingTest {
             .mapToObj(index -> Samples.createCandidate(witness, "service-" + index, "build-1"))
             .flatMap(candidate -> candidate.traces().stream())
             .toList();
-    leader.submitCandidate(new Candidate(witness, traces, List.of(), List.of()));
+    leader.submitCandidate(new Candidate(witness, traces, List.of()));
   }
 
   @Test

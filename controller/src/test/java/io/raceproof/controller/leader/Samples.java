@@ -95,7 +95,7 @@ final class Samples {
                                         ValueSummary.ofNumber(1))),
                                 List.of()))))
             .toList();
-    return new Candidate(witness, traces, List.of(missing), List.of());
+    return new Candidate(witness, traces, List.of(missing));
   }
 
   static Verdict createConfirmed(Evidence evidence, String key, String... rootCauses) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param traces the conflicting traces, the related ones, and those linked to them by messages
  * @param missingEvidence empty exactly when the candidate may be replayed
- * @param patternUsages the fleet-wide usage of the key patterns that {@code traces} access
  * @param keptOriginals the words that minimization did not replace, each after its name; null if
  *     the traces are not minimized
  */
@@ -27,23 +26,18 @@ public record Candidate(
     Witness witness,
     List<Trace> traces,
     List<MissingEvidence> missingEvidence,
-    List<PatternUsage> patternUsages,
     @Nullable List<String> keptOriginals) {
 
-  public Candidate(
-      Witness witness,
-      List<Trace> traces,
-      List<MissingEvidence> missingEvidence,
-      List<PatternUsage> patternUsages) {
-    this(witness, traces, missingEvidence, patternUsages, null);
+  public Candidate(Witness witness, List<Trace> traces, List<MissingEvidence> missingEvidence) {
+    this(witness, traces, missingEvidence, null);
   }
 
   public Candidate withTraces(List<Trace> replacement) {
-    return new Candidate(witness, replacement, missingEvidence, patternUsages, keptOriginals);
+    return new Candidate(witness, replacement, missingEvidence, keptOriginals);
   }
 
   public Candidate withKeptOriginals(List<String> originals) {
-    return new Candidate(witness, traces, missingEvidence, patternUsages, originals);
+    return new Candidate(witness, traces, missingEvidence, originals);
   }
 
   /** Returns a copy with {@code events} of other traces, which form traces without a root entry. */
@@ -94,8 +88,7 @@ public record Candidate(
                         new Trace(
                             trace.traceId(), trace.events().stream().map(replaceBuild).toList()))
                 .toList(),
-            missingEvidence,
-            patternUsages);
+            missingEvidence);
   }
 
   public Optional<Trace> findTrace(long traceId) {

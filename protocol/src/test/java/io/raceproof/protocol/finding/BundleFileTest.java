@@ -56,6 +56,8 @@ class BundleFileTest {
     JsonNode stored =
         CompressedJson.decodeValue(
             Arrays.copyOfRange(storedBundle, 12, storedBundle.length), JsonNode.class);
+    // Statistics that only the oracle of release 0.1.0 read. They are neither shown nor replayed.
+    assertThat(stored.withObject("/candidate").remove("pattern_usages")).isNotEmpty();
 
     assertContains(
         Json.decodeValue(Json.encodeValue(BundleFile.decodeBundle(storedBundle)), JsonNode.class),

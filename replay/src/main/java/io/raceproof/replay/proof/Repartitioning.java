@@ -59,8 +59,7 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
                                     ? moveTrace(trace, moved, roots.get(0))
                                     : trace)
                         .toList(),
-                    candidate.missingEvidence(),
-                    candidate.patternUsages()));
+                    candidate.missingEvidence()));
   }
 
   /** Publishers that cannot run are taken to be unchanged. */

@@ -149,8 +149,7 @@ public final class TraceBuilder {
             Stream.of(traces).skip(2).map(trace -> trace.traceId).toList(),
             0,
             0);
-    return new Candidate(
-        witness, Stream.of(traces).map(TraceBuilder::build).toList(), List.of(), List.of());
+    return new Candidate(witness, Stream.of(traces).map(TraceBuilder::build).toList(), List.of());
   }
 
   public Event getLastEvent() {

@@ -100,7 +100,7 @@ class ProcessReuseIT {
                         id,
                         events.stream().filter(event -> event.position().traceId() == id).toList()))
             .toList();
-    return new Candidate(witness, traces, List.of(), List.of());
+    return new Candidate(witness, traces, List.of());
   }
 
   private static Result proveCandidate(

@@ -99,8 +99,7 @@ public final class SampleReports {
         events.stream()
             .map(event -> new Trace(event.position().traceId(), List.of(event)))
             .toList(),
-        List.of(missing),
-        List.of());
+        List.of(missing));
   }
 
   public static Proof createProof(String key) {

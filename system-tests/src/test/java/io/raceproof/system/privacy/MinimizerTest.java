@@ -141,8 +141,7 @@ class MinimizerTest {
             new Operation(Protocol.HTTP, ":80", request.encode(), Bytes.EMPTY, Completion.FAILED),
             List.of(),
             List.of());
-    Candidate candidate =
-        new Candidate(null, List.of(new Trace(1, List.of(entry))), List.of(), List.of());
+    Candidate candidate = new Candidate(null, List.of(new Trace(1, List.of(entry))), List.of());
     return new Minimizer(
             new ProofInput(candidate, List.of()),
             PROOF,
