@@ -1,7 +1,6 @@
 package io.raceproof.replay.minimize;
 
 import io.raceproof.protocol.event.Trace;
-import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
@@ -37,17 +36,15 @@ public final class MinimizingProver {
         ? new Minimizer(
                 new ProofInput(candidate, List.copyOf(answers)),
                 confirmed.proof(),
-                variant -> proveVariant(prover, confirmed.proof(), variant),
+                variant -> proveVariant(prover, variant),
                 InstantSource.system())
             .minimizeProof()
         : verdict;
   }
 
-  private static Verdict proveVariant(Prover prover, Proof proof, ProofInput variant) {
+  private static Verdict proveVariant(Prover prover, ProofInput variant) {
     try {
-      return prover
-          .createRepeater(proof, ReaderExamples.toSource(variant.readers()))
-          .proveCandidate(variant.candidate());
+      return prover.proveVariant(variant.candidate(), ReaderExamples.toSource(variant.readers()));
     } catch (RuntimeException failure) {
       // A store may reject a token, as for a column of an enum type.
       return new Verdict.Inconclusive(failure.toString(), "");

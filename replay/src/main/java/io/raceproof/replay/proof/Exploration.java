@@ -38,6 +38,7 @@ final class Exploration {
   private final SuspectJudge judge;
   private final List<RunStep> suspectSteps = new ArrayList<>();
   private Verdict.@Nullable Inconclusive firstDoubt;
+  private @Nullable Schedule harmfulSchedule;
 
   /**
    * An unknown value that one actor reads only after the other's single command. Nothing can
@@ -57,6 +58,18 @@ final class Exploration {
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
+    if (options.provenSchedule == null) {
+      prepareProcesses();
+    }
+    return judge.completeVerdict(searchSchedules());
+  }
+
+  /** Returns the schedule of the proof that {@link #explore} found. */
+  @Nullable Schedule getHarmfulSchedule() {
+    return harmfulSchedule;
+  }
+
+  private void prepareProcesses() throws IOException {
     if (options.reuse == ProcessReuse.WARM
         && plan.recording().hasBorrowedEvents()
         && !context.testbed().hasFreshProcesses()) {
@@ -68,14 +81,15 @@ final class Exploration {
         && context.testbed().hasFreshProcesses()) {
       judge.runCold();
     }
-    return judge.completeVerdict(searchSchedules());
   }
 
   private Verdict searchSchedules() throws IOException {
     for (int actor : plan.listActors()) {
       runReference(List.of(actor));
     }
-    references.checkRepeatable(List.of(0));
+    if (options.provenSchedule == null) {
+      references.checkRepeatable(List.of(0));
+    }
     checkConflictReached();
     List<List<Integer>> orders =
         ScheduleSearch.listOrders(plan.listActors()).stream()
@@ -88,6 +102,9 @@ final class Exploration {
       return firstDoubt;
     }
     ScheduleSearch search = startSearch(orders);
+    if (options.provenSchedule != null) {
+      search.addFirstSchedule(options.provenSchedule);
+    }
     int runCount = 0;
     for (Optional<Schedule> next = search.takeSchedule();
         next.isPresent();
@@ -99,6 +116,7 @@ final class Exploration {
       runCount++;
       Optional<Proof> proof = runSuspect(search, next.get());
       if (proof.isPresent()) {
+        harmfulSchedule = next.get();
         return new Verdict.Confirmed(proof.get());
       }
     }
@@ -245,11 +263,17 @@ final class Exploration {
    *
    * @param recordedBuild whether this is the first proof, on the recorded build, as opposed to a
    *     rerun
+   * @param provenSchedule if not null, the plan is a variant of one on which this schedule has been
+   *     proven harmful
    */
   record Options(
-      ReaderSource readers, boolean recordedBuild, ProvenCauses provenCauses, ProcessReuse reuse) {
+      ReaderSource readers,
+      boolean recordedBuild,
+      ProvenCauses provenCauses,
+      ProcessReuse reuse,
+      @Nullable Schedule provenSchedule) {
     Options withoutReuse() {
-      return new Options(readers, recordedBuild, provenCauses, ProcessReuse.NONE);
+      return new Options(readers, recordedBuild, provenCauses, ProcessReuse.NONE, provenSchedule);
     }
   }
 }

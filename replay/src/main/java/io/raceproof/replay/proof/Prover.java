@@ -4,7 +4,6 @@ import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
-import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -16,6 +15,7 @@ import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -52,9 +52,10 @@ public final class Prover {
   private final ReaderSource readers;
 
   private ProcessReuse lastReuse = ProcessReuse.WARM;
+  private @Nullable Schedule lastHarmfulSchedule;
 
-  /** If not null, a divergence ends the proof instead of restarting processes more often. */
-  private @Nullable ProcessReuse fixedReuse;
+  /** 0 for the pair, and from 1 for the wider plans. */
+  private int lastPlanIndex;
 
   public Prover(
       Testbed testbed,
@@ -69,12 +70,24 @@ public final class Prover {
     this.declarations = declarations;
   }
 
-  /** Returns a prover for variants of the last {@code proof}, on the processes that it left. */
-  public Prover createRepeater(Proof proof, ReaderSource variantReaders) {
-    Prover repeater =
-        new Prover(testbed, stores, declarations, provenCauses.withProof(proof), variantReaders);
-    repeater.fixedReuse = lastReuse;
-    return repeater;
+  /**
+   * Repeats the last proof on {@code variant}, a copy of its candidate with other data. It explores
+   * only the proof's plan, starts with its schedule and reuses its processes.
+   */
+  public Verdict proveVariant(Candidate variant, ReaderSource variantReaders) {
+    Planner planner = new Planner(variant, declarations, testbed::canStartService);
+    ReplayPlan plan =
+        lastPlanIndex == 0
+            ? planner.planPair().orElseThrow()
+            : listWiderPlans(planner, true).get(lastPlanIndex - 1);
+    return explorePlan(
+        plan,
+        new Exploration.Options(
+            variantReaders,
+            true,
+            provenCauses,
+            lastReuse,
+            Objects.requireNonNull(lastHarmfulSchedule)));
   }
 
   public Verdict proveCandidate(Candidate candidate) {
@@ -100,14 +113,14 @@ public final class Prover {
   private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
     try {
       Planner planner = new Planner(candidate, declarations, testbed::canStartService);
+      lastPlanIndex = 0;
       Verdict verdict =
           planner.planPair().map(pair -> provePlan(candidate, pair, recordedBuild)).orElse(ORDERED);
-      List<ReplayPlan> widerPlans = new ArrayList<>(planner.planWorkflows().stream().toList());
-      if (withThirdActor && !(verdict instanceof Verdict.Ordered) && !verdict.equals(COMMUTING)) {
-        widerPlans.addAll(planner.planFurtherActors());
-      }
-      for (ReplayPlan plan : widerPlans) {
+      boolean withFurtherActors =
+          withThirdActor && !(verdict instanceof Verdict.Ordered) && !verdict.equals(COMMUTING);
+      for (ReplayPlan plan : listWiderPlans(planner, withFurtherActors)) {
         if (!(verdict instanceof Verdict.Confirmed)) {
+          lastPlanIndex++;
           Verdict wider = provePlan(candidate, plan, recordedBuild);
           verdict =
               VERDICT_PRECEDENCE.indexOf(wider.getClass())
@@ -122,6 +135,14 @@ public final class Prover {
     }
   }
 
+  private static List<ReplayPlan> listWiderPlans(Planner planner, boolean withFurtherActors) {
+    List<ReplayPlan> plans = new ArrayList<>(planner.planWorkflows().stream().toList());
+    if (withFurtherActors) {
+      plans.addAll(planner.planFurtherActors());
+    }
+    return plans;
+  }
+
   private Verdict provePlan(Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
     if (plan.actors().size() == 2) {
       if (isOrderedFromOutside(plan)) {
@@ -133,17 +154,13 @@ public final class Prover {
         return COMMUTING;
       }
     }
-    if (recordedBuild && fixedReuse == null && candidate.witness().anomaly() != Anomaly.NONE) {
+    if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
       // An anomaly is often a harm, whose proof would wait for a second start.
       testbed.preferFreshProcesses(plan.liveSet().getOrigins());
     }
     return explorePlan(
         plan,
-        new Exploration.Options(
-            readers,
-            recordedBuild,
-            provenCauses,
-            Objects.requireNonNullElse(fixedReuse, ProcessReuse.WARM)));
+        new Exploration.Options(readers, recordedBuild, provenCauses, ProcessReuse.WARM, null));
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
@@ -178,11 +195,16 @@ public final class Prover {
               "point services." + origin.service() + ".command at the deployed build");
         }
       }
-      return new Exploration(context, options).explore();
+      Exploration exploration = new Exploration(context, options);
+      Verdict verdict = exploration.explore();
+      if (verdict instanceof Verdict.Confirmed) {
+        lastHarmfulSchedule = exploration.getHarmfulSchedule();
+      }
+      return verdict;
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
-      return fixedReuse == null
+      return options.provenSchedule() == null
           ? explorePlan(plan, options.withoutReuse())
           : new Verdict.Inconclusive("The variant diverges from its recording", "");
     } catch (SandboxException e) {

@@ -2,6 +2,7 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -43,10 +44,16 @@ final class Reproduction {
   }
 
   /**
-   * Reproduces {@code diagnosis}, the harm of {@code first}, twice more, and returns the last run.
+   * Reproduces {@code diagnosis}, the harm of {@code first}, twice more, and returns its proof. One
+   * repetition suffices for a variant of a complete proof, and for a proof that equals a report's.
    */
-  TrialJudge.JudgedRun reproduceHarm(
-      TrialJudge judge, TrialJudge.JudgedRun first, Diagnosis diagnosis) throws IOException {
+  Proof reproduceHarm(TrialJudge judge, TrialJudge.JudgedRun first, Diagnosis diagnosis)
+      throws IOException {
+    Schedule schedule = first.schedule();
+    Proof repeated = buildProof(judge, first, diagnosis, runner.executeWithStates(schedule));
+    if (options.provenSchedule() != null || options.provenCauses().isReported(repeated)) {
+      return repeated;
+    }
     for (List<Integer> order : references.listOrders()) {
       if (order.size() == context.plan().actors().size()) {
         references.checkRepeatable(order);
@@ -55,8 +62,7 @@ final class Reproduction {
     if (options.recordedBuild()) {
       runner.checkFidelity();
     }
-    Schedule schedule = first.schedule();
-    requireHarm(judge.judgeRepetition(first, schedule, runner.execute(schedule)), diagnosis);
+
     // A new report needs one reproduction on processes that no earlier run can have changed.
     boolean needsRestart =
         options.recordedBuild()
@@ -64,17 +70,16 @@ final class Reproduction {
             && (coldRun == null
                 || coldRun.doubt() != null
                 || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
-    TrialJudge.JudgedRun third =
-        judge.judgeRepetition(first, schedule, runner.executeForReport(schedule, needsRestart));
-    requireHarm(third, diagnosis);
-    return third;
+    return buildProof(judge, first, diagnosis, runner.executeForReport(schedule, needsRestart));
   }
 
   private Schedule estimateProductionSchedule() {
     return ScheduleSearch.estimateProductionSchedule(context.plan(), context.counterparts());
   }
 
-  private void requireHarm(TrialJudge.JudgedRun repeated, Diagnosis expected) {
+  private Proof buildProof(
+      TrialJudge judge, TrialJudge.JudgedRun first, Diagnosis expected, RunResult repetition) {
+    TrialJudge.JudgedRun repeated = judge.judgeRepetition(first, first.schedule(), repetition);
     if (repeated.result().doubt() != null
         || !(repeated.judgment() instanceof Judgment.Harmful harmful
             && harmful.diagnosis().harm() == expected.harm())) {
@@ -82,5 +87,6 @@ final class Reproduction {
           "The harm did not reproduce three times: " + expected.summary(),
           "run raceproof doctor to find an input that is not recorded");
     }
+    return new ProofBuilder(context, harmful, first.result(), repetition).build();
   }
 }

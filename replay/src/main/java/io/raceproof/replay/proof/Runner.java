@@ -30,10 +30,20 @@ final class Runner {
   }
 
   RunResult execute(Schedule schedule) throws IOException {
+    restartUnlessReused();
+    return execute(schedule, false);
+  }
+
+  /** As {@link #execute(Schedule)}, and captures the stores' state after each step. */
+  RunResult executeWithStates(Schedule schedule) throws IOException {
+    restartUnlessReused();
+    return execute(schedule, true);
+  }
+
+  private void restartUnlessReused() {
     if (reuse == ProcessReuse.NONE) {
       context.testbed().restartProcessesWithSpares();
     }
-    return execute(schedule, false);
   }
 
   private RunResult execute(Schedule schedule, boolean captureStates) throws IOException {

@@ -88,11 +88,7 @@ final class SuspectJudge {
     } else if (judgment instanceof Judgment.Harmful harmful
         && rejections.size() < MAX_REJECTION_COUNT
         && !belongsToAnotherSignature(harmful)) {
-      TrialJudge.JudgedRun last = reproduction.reproduceHarm(trial, first, harmful.diagnosis());
-      return checkProof(
-          new ProofBuilder(
-                  context, (Judgment.Harmful) last.judgment(), first.result(), last.result())
-              .build());
+      return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));
     }
     return Optional.empty();
   }

@@ -44,7 +44,7 @@ public final class ScheduleSearch {
   private final Map<LockWait, Interleaving> waits = new HashMap<>();
   private final Set<Schedule> takenSchedules = new HashSet<>();
   private final Map<Schedule, List<Footprint>> blockedRuns = new HashMap<>();
-  private final Deque<Schedule> serialSchedules = new ArrayDeque<>();
+  private final Deque<Schedule> initialSchedules = new ArrayDeque<>();
   private final PriorityQueue<Reversal> reversals =
       new PriorityQueue<>(
           Comparator.comparingInt(Reversal::preemptionCount)
@@ -110,7 +110,12 @@ public final class ScheduleSearch {
 
   /** Makes the serial {@code order} a suspect schedule, which keeps the outside order. */
   public void addSerialSuspect(List<Integer> order) {
-    serialSchedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order));
+    initialSchedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order));
+  }
+
+  /** Makes {@code schedule} precede all others. */
+  public void addFirstSchedule(Schedule schedule) {
+    initialSchedules.addFirst(schedule);
   }
 
   /** Continues the search from a run of all actors. */
@@ -164,8 +169,8 @@ public final class ScheduleSearch {
       reviewReversal(currentReversal);
     }
     currentReversal = null;
-    if (!serialSchedules.isEmpty()) {
-      return serialSchedules.remove();
+    if (!initialSchedules.isEmpty()) {
+      return initialSchedules.remove();
     }
     Reversal next = peekReversal();
     if (runs.stream()
