@@ -4,23 +4,31 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.protocol.finding.Verdict;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Orders the waiting jobs. New anomalies always come first and resamples last. The priorities
  * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
- * another. Within a priority, the signature that has had the fewest replays comes first, then a job
- * whose key has no backlog of its own, then the job with the fewest cold services, then the oldest.
- * In a backlog, every second lease takes the class that appeared last instead; without an anomaly,
- * that of an untested signature. Callers hold the state's lock.
+ * another. A job whose sites already have a report can only add detail to it, and gets a small
+ * share.
+ *
+ * <p>Within a priority, the signature that has had the fewest replays comes first, then the pair of
+ * endpoints that has had the fewest recently, then a job whose key has no backlog of its own, then
+ * the job with the fewest cold services, then the oldest. In a backlog, every second lease takes
+ * the class that appeared last instead; without an anomaly, that of an untested signature. Callers
+ * hold the state's lock.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =
@@ -38,8 +46,8 @@ final class JobSelector {
   private static final int SLOTS_PER_LARGE_JOB = 4;
 
   /**
-   * A proof makes its signature's other jobs pointless, so they run beside it only while fewer than
-   * one in this many slots is busy.
+   * A proof makes the other jobs of its sites pointless, so they run beside it only while fewer
+   * than one in this many slots is busy.
    */
   private static final int SLOTS_PER_DUPLICATE_JOB = 4;
 
@@ -49,11 +57,17 @@ final class JobSelector {
   /** From this many waiting jobs of one priority, a new bug would wait too long for its turn. */
   private static final int BACKLOG_JOB_COUNT = 128;
 
+  /** While other jobs wait, one lease in this many goes to sites that have a report. */
+  static final int LEASES_PER_REPORTED_JOB = 64;
+
+  private final RecentReplays recent = new RecentReplays();
   private final UntestedClasses untested;
   private final Map<Priority, Long> backlogLeaseCounts = new EnumMap<>(Priority.class);
   private int rotationIndex;
+  private int bypassCount;
 
-  private record RankedJob(Job job, long replayCount, long coldServiceCount) {}
+  private record RankedJob(
+      Job job, long replayCount, long endpointReplayCount, long coldServiceCount) {}
 
   JobSelector(UntestedClasses untested) {
     this.untested = untested;
@@ -62,8 +76,16 @@ final class JobSelector {
   /** {@code slotCount} is the total of all workers. */
   record Request(String workerId, Set<String> warmServices, int slotCount, Instant now) {}
 
-  /** A straggler with an anomaly precedes all but new anomalies. Other ones get only idle slots. */
+  void recordVerdict(ControllerState state, Job job, Verdict verdict, Instant now) {
+    recent.addReplay(state, job, verdict, now);
+  }
+
+  /**
+   * A straggler with an anomaly precedes all but new anomalies, unless its worker proves other jobs
+   * at normal speed. Other ones get only idle slots.
+   */
   Optional<Job> selectJob(ControllerState state, LeaseTable leases, Request request) {
+    recent.expireReplays(request.now());
     Optional<Job> waiting = selectWaitingJob(state, leases, request);
     return leases
         .streamStragglers(request.workerId(), request.now())
@@ -73,7 +95,8 @@ final class JobSelector {
             job ->
                 waiting.isEmpty()
                     || (job.witnessClass().isAnomalous()
-                        && waiting.get().priority() != Priority.NEW_ANOMALY))
+                        && waiting.get().priority() != Priority.NEW_ANOMALY
+                        && !leases.hasFastWorker(job.id())))
         .min(Comparator.comparing(Job::priority))
         .or(() -> waiting);
   }
@@ -88,24 +111,31 @@ final class JobSelector {
                 .filter(JobSelector::isLarge)
                 .count()
             < Math.max(1, slotCount / SLOTS_PER_LARGE_JOB);
-    Map<Priority, List<Job>> waiting = new EnumMap<>(Priority.class);
+    List<Job> available = new ArrayList<>();
     Map<String, Integer> runningCounts = new HashMap<>();
+    Map<Long, Integer> runningCountsByEndpointPair = new HashMap<>();
+    Set<RecentReplays.SitePair> runningSites = new HashSet<>();
     Map<Long, Integer> jobCountsByKey = new HashMap<>();
     for (Job job : state.getJobs().listJobs()) {
       jobCountsByKey.merge(job.witness().keyHash(), 1, Integer::sum);
       if (leasedJobIds.contains(job.id())) {
         runningCounts.merge(job.groupId(), 1, Integer::sum);
+        runningCountsByEndpointPair.merge(
+            RecentReplays.getEndpointPairId(state, job), 1, Integer::sum);
+        runningSites.add(RecentReplays.SitePair.of(job));
       } else if (!leases.isBackingOff(job.id(), request.now())
           && (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY)) {
-        waiting.computeIfAbsent(job.priority(), unused -> new ArrayList<>()).add(job);
+        available.add(job);
       }
     }
     if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
-      waiting
-          .values()
-          .forEach(jobs -> jobs.removeIf(job -> runningCounts.containsKey(job.groupId())));
-      waiting.values().removeIf(List::isEmpty);
+      available.removeIf(job -> runningSites.contains(RecentReplays.SitePair.of(job)));
     }
+    Map<Priority, List<Job>> waiting =
+        deferReportedJobs(state, available).stream()
+            .collect(Collectors.groupingBy(this::getEffectivePriority));
+    LongUnaryOperator endpointReplayCounts =
+        id -> (long) runningCountsByEndpointPair.getOrDefault(id, 0) + recent.countReplays(id);
     Priority priority = selectPriority(waiting.keySet());
     List<Job> eligible = waiting.getOrDefault(priority, List.of());
     if (eligible.size() >= BACKLOG_JOB_COUNT
@@ -124,11 +154,13 @@ final class JobSelector {
                     job,
                     (long) runningCounts.getOrDefault(job.groupId(), 0)
                         + countTestedClasses(state, job),
+                    endpointReplayCounts.applyAsLong(RecentReplays.getEndpointPairId(state, job)),
                     job.services().stream()
                         .filter(service -> !request.warmServices().contains(service))
                         .count()))
         .min(
             Comparator.comparingLong(RankedJob::replayCount)
+                .thenComparingLong(RankedJob::endpointReplayCount)
                 .thenComparing(
                     ranked ->
                         jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
@@ -136,6 +168,30 @@ final class JobSelector {
                 .thenComparingLong(RankedJob::coldServiceCount)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);
+  }
+
+  /** Returns either the {@code jobs} whose sites have a report, or the others. */
+  private List<Job> deferReportedJobs(ControllerState state, List<Job> jobs) {
+    List<Job> reported = new ArrayList<>();
+    List<Job> others = new ArrayList<>();
+    for (Job job : jobs) {
+      (job.priority() != Priority.RERUN && recent.hasReport(state, job) ? reported : others)
+          .add(job);
+    }
+    if (reported.isEmpty()
+        || (others.stream().anyMatch(job -> job.priority() != Priority.RESAMPLE)
+            && ++bypassCount < LEASES_PER_REPORTED_JOB)) {
+      return others;
+    }
+    bypassCount = 0;
+    return reported;
+  }
+
+  /** An anomaly is not new if only its key pattern is. */
+  private Priority getEffectivePriority(Job job) {
+    return job.priority() == Priority.NEW_ANOMALY && recent.hasEquivalentReplay(job)
+        ? Priority.REPEATED_ANOMALY
+        : job.priority();
   }
 
   private static int countTestedClasses(ControllerState state, Job job) {

@@ -120,11 +120,15 @@ final class LeaseService implements ReplayQueue {
                   new HashSet<>(
                       state.getJobs().findJob(jobId).map(Job::services).orElse(List.of()));
               services.addAll(inputs.buildDigests().keySet());
+              state
+                  .getJobs()
+                  .findJob(jobId)
+                  .ifPresent(job -> selector.recordVerdict(state, job, verdict, access.getTime()));
               if (verdict instanceof Verdict.Confirmed confirmed) {
                 services.addAll(confirmed.proof().listServices());
                 leases
                     .findLease(jobId, workerId)
-                    .ifPresent(lease -> leases.recordProof(lease, access.getTime()));
+                    .ifPresent(lease -> leases.recordProof(workerId, lease, access.getTime()));
               }
               Map<String, Long> relevant = new TreeMap<>(getJobFingerprints(workerId, jobId));
               relevant.keySet().retainAll(services);

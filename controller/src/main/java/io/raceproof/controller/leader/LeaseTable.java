@@ -40,6 +40,9 @@ final class LeaseTable {
   private final Map<Long, Expiries> expiries = new HashMap<>();
   private final Deque<Duration> proofDurations = new ArrayDeque<>();
 
+  /** By worker id, the end of its last proof that was no straggler. */
+  private final Map<String, Instant> fastProofTimes = new HashMap<>();
+
   Set<Long> listLeasedJobIds() {
     return leases.keySet();
   }
@@ -64,22 +67,38 @@ final class LeaseTable {
                         : first.buildFingerprints()));
   }
 
-  void recordProof(Lease lease, Instant now) {
+  void recordProof(String workerId, Lease lease, Instant now) {
+    if (lease.startedAt().plus(getBackupDelay()).isAfter(now)) {
+      fastProofTimes.put(workerId, now);
+    }
     proofDurations.add(Duration.between(lease.startedAt(), now));
     if (proofDurations.size() > PROOF_SAMPLE_COUNT) {
       proofDurations.remove();
     }
   }
 
-  /** Returns the jobs that one other worker has run for twice as long as the median proof took. */
-  Stream<Long> streamStragglers(String workerId, Instant now) {
+  /**
+   * Whether the job's worker has recently completed a proof in the usual time, so that the job
+   * itself is long.
+   */
+  boolean hasFastWorker(long jobId) {
+    return leases.getOrDefault(jobId, Map.of()).keySet().stream()
+        .anyMatch(fastProofTimes::containsKey);
+  }
+
+  private Duration getBackupDelay() {
     Duration median =
         proofDurations.stream()
             .sorted()
             .skip(proofDurations.size() / 2)
             .findFirst()
             .orElse(Duration.ZERO);
-    Instant cutoff = now.minus(Collections.max(List.of(MIN_BACKUP_DELAY, median.multipliedBy(2))));
+    return Collections.max(List.of(MIN_BACKUP_DELAY, median.multipliedBy(2)));
+  }
+
+  /** Returns the jobs that one other worker has run for twice as long as the median proof took. */
+  Stream<Long> streamStragglers(String workerId, Instant now) {
+    Instant cutoff = now.minus(getBackupDelay());
     return leases.entrySet().stream()
         .filter(entry -> entry.getValue().size() == 1 && !entry.getValue().containsKey(workerId))
         .filter(entry -> entry.getValue().values().iterator().next().startedAt().isBefore(cutoff))
@@ -100,6 +119,8 @@ final class LeaseTable {
 
   /** Removes the leases of finished jobs, and those that {@code isExpired} selects by worker id. */
   void expireLeases(JobTable jobs, BiPredicate<String, Lease> isExpired, Instant now) {
+    Instant cutoff = now.minus(getBackupDelay());
+    fastProofTimes.values().removeIf(cutoff::isAfter);
     leases.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
     expiries.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
     leases.forEach(

@@ -55,6 +55,10 @@ public final class SignatureHistory {
     return identity.id();
   }
 
+  public long getEndpointPairId() {
+    return identity.conflict().endpointPairId();
+  }
+
   public Optional<Report> findReport(ReportTable reports) {
     return Optional.ofNullable(reportId).flatMap(reports::findReport);
   }

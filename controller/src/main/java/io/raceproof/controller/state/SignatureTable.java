@@ -60,7 +60,7 @@ public final class SignatureTable {
                 new SignatureHistory(
                     new SignatureHistory.Identity(
                         id,
-                        new ConflictSummary("", List.of(), List.of(), 0, 0, 0, List.of()),
+                        new ConflictSummary("", List.of(), List.of(), 0, 0, 0, 0, List.of()),
                         Instant.EPOCH,
                         false)));
   }

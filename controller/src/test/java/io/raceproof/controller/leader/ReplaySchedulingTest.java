@@ -271,6 +271,82 @@ class ReplaySchedulingTest {
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
   }
 
+  @Test
+  void longJobOfAFastWorkerGetsNoBackupWhileOthersWait() throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    leader.submitWitness(createAnomaly(1));
+    ReplayJob longJob = queue.leaseJob("fast", Set.of());
+    for (int second = 0; second <= LeaseTable.MIN_BACKUP_DELAY.toSeconds(); second++) {
+      queue.renewLease("fast", longJob.jobId());
+      leader.advanceSeconds(1);
+    }
+    leader.submitWitness(createAnomaly(2));
+    queue.completeJob(
+        "fast",
+        queue.leaseJob("fast", Set.of()).jobId(),
+        Samples.createConfirmed("cause"),
+        ReplayInputs.NONE);
+    Witness waiting = createWitness(3, 1, Anomaly.NONE);
+    leader.submitWitness(waiting);
+
+    assertThat(queue.leaseJob("second", Set.of()).decodeCandidate().witness()).isEqualTo(waiting);
+    assertThat(queue.leaseJob("second", Set.of()).jobId()).isEqualTo(longJob.jobId());
+  }
+
+  @Test
+  void otherKeyPatternOfReportedSitesWaitsButDoesNotStarve() throws IOException {
+    leader.submitWitness(createAnomaly(1));
+    Witness sibling = createAnomalyOnSites(2, createAnomaly(1).signature());
+    leader.submitWitness(sibling);
+    ReplayJob first = leader.leaseJob();
+    assertThat(leader.leaseJob()).isNull();
+    leader.completeJob(first, Samples.createConfirmed("cause"));
+    for (int index = 0; index < 2 * JobSelector.LEASES_PER_REPORTED_JOB; index++) {
+      leader.submitWitness(createWitness(10L + index, 1, Anomaly.NONE));
+    }
+
+    for (int count = 1; count < JobSelector.LEASES_PER_REPORTED_JOB; count++) {
+      assertThat(leaseWitness()).isNotEqualTo(sibling);
+    }
+    assertThat(leaseWitness()).isEqualTo(sibling);
+  }
+
+  @Test
+  void refutedAnomalyOnAnotherKeyPatternFollowsAnUntestedClass() throws IOException {
+    leader.replayWitness(createAnomaly(1), REFUTED);
+    Witness sibling = createAnomalyOnSites(2, createAnomaly(1).signature());
+    Witness untested = createWitness(3, 1, Anomaly.NONE);
+    leader.submitWitness(sibling);
+    leader.submitWitness(untested);
+
+    assertThat(List.of(leaseWitness(), leaseWitness())).containsExactly(untested, sibling);
+  }
+
+  @Test
+  void untestedEndpointsPrecedeAnotherSignatureOfTestedOnes() throws IOException {
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    leader.submitWitness(createWitness(2, 1, Anomaly.NONE));
+    Witness untested = createWitness(3, 1, Anomaly.NONE);
+    leader.submitCandidate(
+        Samples.createCandidate(untested, Samples.SERVICE, "build-1", /* rootEndpointId= */ 2));
+
+    assertThat(leaseWitness()).isEqualTo(untested);
+  }
+
+  private static Witness createAnomalyOnSites(long patternId, Signature sites) {
+    Witness base = createAnomaly(patternId);
+    return new Witness(
+        Signature.of(patternId, sites.firstSiteId(), sites.secondSiteId()),
+        base.classId(),
+        base.anomaly(),
+        base.keyHash(),
+        base.first(),
+        base.second(),
+        List.of(),
+        base.startMicros(),
+        base.endMicros());
+  }
+
   private Witness leaseWitness() throws IOException {
     return leader.leaseJob().decodeCandidate().witness();
   }

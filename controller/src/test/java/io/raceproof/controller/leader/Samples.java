@@ -48,7 +48,7 @@ final class Samples {
   /** Returns a new occurrence of the signature on the key {@code key:SIGNATURE}. */
   static Witness createWitness(long signature, long classId, Anomaly anomaly) {
     return new Witness(
-        Signature.of(signature, 1, 2),
+        Signature.of(signature, 1, signature + 1),
         classId,
         anomaly,
         createResource(signature).hashKey(),
@@ -65,6 +65,15 @@ final class Samples {
 
   static Candidate createCandidate(
       Witness witness, String service, String buildDigest, MissingEvidence... missing) {
+    return createCandidate(witness, service, buildDigest, 1, missing);
+  }
+
+  static Candidate createCandidate(
+      Witness witness,
+      String service,
+      String buildDigest,
+      int rootEndpointId,
+      MissingEvidence... missing) {
     List<Trace> traces =
         Stream.of(witness.first(), witness.second())
             .map(
@@ -80,7 +89,7 @@ final class Samples {
                                     "POST /reserve",
                                     List.of(new CodeFrame("Stock", "reserve", "Stock.java", 12))),
                                 new Position(id.traceId(), Label.of(1), 0, 0, 0),
-                                new TaskState(1, false, 0, 0),
+                                new TaskState(rootEndpointId, false, 0, 0),
                                 new Operation(
                                     Protocol.REDIS,
                                     "redis",

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param services the services of the conflicting accesses, then those of their root entries
  * @param lineageId hash of the sites without line numbers, equal across builds; 0 if unknown
  * @param buildId hash of the build digests of the conflicting accesses
+ * @param endpointPairId hash of the two requests' root endpoints; 0 if unknown
  * @param processCount the number of processes in the traces
  * @param sites the conflicting accesses, with their innermost frames
  */
@@ -28,6 +29,7 @@ public record ConflictSummary(
     List<String> services,
     long lineageId,
     long buildId,
+    long endpointPairId,
     int processCount,
     List<Site> sites) {
   private static final int MAX_RESOURCES = 8;
@@ -75,7 +77,7 @@ public record ConflictSummary(
         (witness.isUnpaired() ? "Unchecked access to " : "Conflicting accesses to ")
             + (resources.isEmpty() ? "an unidentified key" : resources.get(0))
             + (endpoints.isEmpty() ? "" : " in " + endpoints);
-    // Sums make both hashes independent of the order of the accesses.
+    // Sums make the hashes independent of the order of the accesses.
     long lineageId =
         events.size() < 2
             ? 0
@@ -83,6 +85,7 @@ public record ConflictSummary(
                 + events.stream().mapToLong(ConflictSummary::hashLineage).sum();
     long buildId =
         events.stream().mapToLong(event -> Hashing.hashText(event.origin().buildDigest())).sum();
+    long endpointPairId = events.stream().mapToLong(event -> event.task().rootEndpointId()).sum();
     long processCount =
         candidate.traces().stream()
             .flatMap(trace -> trace.events().stream())
@@ -101,7 +104,14 @@ public record ConflictSummary(
                         site.frames().stream().limit(MAX_FRAMES).toList()))
             .toList();
     return new ConflictSummary(
-        summary, resources, services, lineageId, buildId, (int) processCount, sites);
+        summary,
+        resources,
+        services,
+        lineageId,
+        buildId,
+        endpointPairId,
+        (int) processCount,
+        sites);
   }
 
   private static long hashLineage(Event event) {

@@ -1,0 +1,99 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.controller.state.WitnessClass;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.finding.Verdict;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Relates a job to the recent replays of other signatures of the same code. It only orders jobs, so
+ * a new leader starts without it. Callers hold the state's lock.
+ */
+final class RecentReplays {
+  static final Duration RETENTION = Duration.ofMinutes(2);
+
+  /** A signature without its key pattern. */
+  record SitePair(long firstSiteId, long secondSiteId) {
+    static SitePair of(Job job) {
+      return new SitePair(
+          job.witness().signature().firstSiteId(), job.witness().signature().secondSiteId());
+    }
+  }
+
+  private record SiteClass(SitePair sites, WitnessClass witnessClass) {
+    static SiteClass of(Job job) {
+      return new SiteClass(SitePair.of(job), job.witnessClass());
+    }
+  }
+
+  private record Replay(Job job, long endpointPairId, Instant completedAt) {}
+
+  private final Deque<Replay> replays = new ArrayDeque<>();
+  private final Map<Long, Integer> countsByEndpointPair = new HashMap<>();
+  private final Map<SiteClass, Job> lastJobs = new HashMap<>();
+  private final Map<SitePair, Job> lastProvenJobs = new HashMap<>();
+
+  void addReplay(ControllerState state, Job job, Verdict verdict, Instant now) {
+    if (verdict instanceof Verdict.Ordered) {
+      return;
+    }
+    Replay replay = new Replay(job, getEndpointPairId(state, job), now);
+    replays.add(replay);
+    countsByEndpointPair.merge(replay.endpointPairId, 1, Integer::sum);
+    lastJobs.put(SiteClass.of(job), job);
+    if (verdict instanceof Verdict.Confirmed) {
+      lastProvenJobs.put(SitePair.of(job), job);
+    }
+  }
+
+  void expireReplays(Instant now) {
+    while (!replays.isEmpty() && replays.element().completedAt.plus(RETENTION).isBefore(now)) {
+      Replay replay = replays.remove();
+      countsByEndpointPair.computeIfPresent(
+          replay.endpointPairId, (id, count) -> count == 1 ? null : count - 1);
+      lastJobs.remove(SiteClass.of(replay.job), replay.job);
+      lastProvenJobs.remove(SitePair.of(replay.job), replay.job);
+    }
+  }
+
+  int countReplays(long endpointPairId) {
+    return countsByEndpointPair.getOrDefault(endpointPairId, 0);
+  }
+
+  /** Whether the sites and class of {@code job} have been replayed on another key pattern. */
+  boolean hasEquivalentReplay(Job job) {
+    Job last = lastJobs.get(SiteClass.of(job));
+    return last != null && !last.groupId().equals(job.groupId());
+  }
+
+  /** Whether the sites of {@code job} have an open report of high severity, on any key pattern. */
+  boolean hasReport(ControllerState state, Job job) {
+    return Stream.concat(
+            Stream.of(job), Optional.ofNullable(lastProvenJobs.get(SitePair.of(job))).stream())
+        .flatMap(each -> state.getSignatures().findHistory(each.groupId()).stream())
+        .flatMap(history -> history.findReport(state.getReports()).stream())
+        .anyMatch(
+            report ->
+                report.getState() == FindingState.CONFIRMED
+                    && report.getSeverity() == Severity.HIGH);
+  }
+
+  static long getEndpointPairId(ControllerState state, Job job) {
+    return state
+        .getSignatures()
+        .findHistory(job.groupId())
+        .map(SignatureHistory::getEndpointPairId)
+        .orElse(0L);
+  }
+}
