@@ -21,12 +21,11 @@ public final class EntryCredentials {
   /** A shorter number could equal an unrelated amount or id by chance. */
   static final int MIN_UNIQUE_LENGTH = 9;
 
-  private static final int MIN_LENGTH = 3;
+  private static final int MIN_LENGTH = SecretFilter.PREFIX_LENGTH;
   private static final int MIN_WORD_LENGTH = 6;
   private static final int MAX_LENGTH = 1024;
   private static final int MAX_BYTES_PER_SOURCE = 4096;
   private static final int OVERHEAD_BYTES = 96;
-  private static final int FILTER_WORD_COUNT = 16;
   private static final String HEADER_SEPARATORS = " ;,=\"&:\\";
 
   /** An instance without capacity. */
@@ -43,8 +42,7 @@ public final class EntryCredentials {
 
   private volatile List<Credential> credentials = List.of();
 
-  /** One bit for the first three bytes of each secret; null while there is none. */
-  private volatile long @Nullable [] prefixFilter;
+  private volatile SecretFilter filter = SecretFilter.EMPTY;
 
   private final int[] bytesBySource = new int[Source.COUNT];
 
@@ -162,15 +160,11 @@ public final class EntryCredentials {
     List<Credential> extended = new ArrayList<>(credentials);
     extended.add(added);
     credentials = extended;
-    long[] previous = prefixFilter;
-    long[] filter = previous == null ? new long[FILTER_WORD_COUNT] : previous.clone();
-    int bit = hashPrefix(added.secret.getBytes(ISO_8859_1), 0);
-    filter[bit / Long.SIZE] |= 1L << bit;
-    prefixFilter = filter;
+    filter = filter.withSecret(added.secret.getBytes(ISO_8859_1));
   }
 
-  private static int hashPrefix(byte[] text, int index) {
-    return ((text[index] << 16 ^ text[index + 1] << 8 ^ text[index + 2]) * 0x9e3779b1) >>> 22;
+  SecretFilter getFilter() {
+    return filter;
   }
 
   List<Credential> getCredentials() {
@@ -198,23 +192,12 @@ public final class EntryCredentials {
   }
 
   boolean mayOccurIn(byte[] text, int start, int end) {
-    long[] filter = prefixFilter;
-    for (int index = start; filter != null && index <= end - MIN_LENGTH; index++) {
-      if (containsPrefix(filter, text, index)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean containsPrefix(long[] filter, byte[] text, int index) {
-    int bit = hashPrefix(text, index);
-    return (filter[bit / Long.SIZE] & (1L << bit)) != 0;
+    return filter.findCandidate(text, start, end, end) < end;
   }
 
   /** Returns the token of the secret that is the whole range. */
   byte @Nullable [] findToken(byte[] text, int start, int end) {
-    if (end - start >= MIN_LENGTH && mayOccurIn(text, start, start + MIN_LENGTH)) {
+    if (filter.mayStartAt(text, start, end)) {
       for (Credential credential : credentials) {
         if (credential.secret.length() == end - start
             && Ascii.hasPrefix(text, start, end, credential.secret)) {
@@ -227,10 +210,10 @@ public final class EntryCredentials {
 
   /** Returns the token of the longest secret that occurs at {@code index} of the range. */
   byte @Nullable [] matchToken(byte[] text, int start, int index, int end) {
-    long[] filter = prefixFilter;
-    if (filter == null || end - index < MIN_LENGTH || !containsPrefix(filter, text, index)) {
-      return null;
-    }
+    return filter.mayStartAt(text, index, end) ? matchLongestSecret(text, start, index, end) : null;
+  }
+
+  private byte @Nullable [] matchLongestSecret(byte[] text, int start, int index, int end) {
     String token = "";
     for (Credential credential : credentials) {
       int matchEnd = index + credential.secret.length();

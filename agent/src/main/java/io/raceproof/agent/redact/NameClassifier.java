@@ -3,6 +3,7 @@ package io.raceproof.agent.redact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.PackedBytes;
 import io.raceproof.payload.format.PercentEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,11 +95,15 @@ final class NameClassifier {
     private static final Name OVERSIZED = new Name(new byte[0], Sensitivity.NONE, false);
 
     private final byte[] text;
+    private final long head;
+    private final long tail;
     final Sensitivity sensitivity;
     final boolean plain;
 
     private Name(byte[] text, Sensitivity sensitivity, boolean plain) {
       this.text = text;
+      head = PackedBytes.packPrefix(text, 0, text.length);
+      tail = packTail(text, 0, text.length);
       this.sensitivity = sensitivity;
       this.plain = plain;
     }
@@ -134,21 +139,23 @@ final class NameClassifier {
     if (length > MAX_NAME_LENGTH) {
       return Name.OVERSIZED;
     }
-    int hash =
-        length < 2
-            ? length
-            : length * 0x01010101
-                + (text[start] << 24
-                    ^ text[start + length / 2] << 16
-                    ^ text[end - 2] << 8
-                    ^ text[end - 1]);
-    int slot = (hash * 0x9e3779b1) >>> (Integer.SIZE - CACHE_BITS);
+    long head = PackedBytes.packPrefix(text, start, end);
+    long tail = packTail(text, start, end);
+    int slot = (int) (((head + 31 * tail) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - CACHE_BITS));
     Name name = cache[slot];
-    if (name == null || !Arrays.equals(name.text, 0, name.text.length, text, start, end)) {
+    if (name == null
+        || name.head != head
+        || name.tail != tail
+        || name.text.length != length
+        || (length > 2 * Long.BYTES && !Arrays.equals(name.text, 0, length, text, start, end))) {
       name = createName(Arrays.copyOfRange(text, start, end));
       cache[slot] = name;
     }
     return name;
+  }
+
+  private static long packTail(byte[] text, int start, int end) {
+    return end - start > Long.BYTES ? PackedBytes.packPrefix(text, end - Long.BYTES, end) : 0;
   }
 
   /** Whether a configured name spans {@code parent} and its field {@code child}. */

@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 record NamedValue(Sensitivity sensitivity, int start, int end) {
   private static final int MAX_PADDING_LENGTH = 4;
 
+  static boolean isSeparator(int character) {
+    return character == '=' || character == ':' || character == '/' || character == '>';
+  }
+
   /** Returns the value that the separator at {@code index} of {@code text[start, end)} precedes. */
   static @Nullable NamedValue findAt(
       byte[] text, int start, int index, int end, NameClassifier names) {
     byte separator = text[index];
-    if ((separator != '=' && separator != ':' && separator != '/' && separator != '>')
-        || index + 1 == end) {
+    if (!isSeparator(separator) || index + 1 == end) {
       return null;
     }
     int nameEnd = index;

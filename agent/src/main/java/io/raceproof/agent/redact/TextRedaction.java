@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.raceproof.agent.redact.EntryCredentials.Source;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.Base64Format;
+import io.raceproof.payload.format.ByteTable;
 import io.raceproof.payload.format.Edits;
 import io.raceproof.payload.format.PercentEncoding;
 import io.raceproof.payload.token.CardNumbers;
@@ -25,7 +26,16 @@ final class TextRedaction {
   static final int MIN_SHAPE_DIGIT_COUNT = 6;
   private static final int MAX_LOCAL_PART_LENGTH = 64;
   static final int MIN_BASE64_LENGTH = 12;
-  private static final String COMPONENT_DELIMITERS = "/?&=;#,:\"'<> \t\r\n";
+
+  private static final int SHAPE_START = 1;
+  private static final int NAME_SEPARATOR = 2;
+  private static final int COMPONENT_DELIMITER = 4;
+  private static final byte[] CLASSES =
+      ByteTable.createTable(
+          character ->
+              (Ascii.isAlphanumeric(character) || "+(%".indexOf(character) >= 0 ? SHAPE_START : 0)
+                  | (NamedValue.isSeparator(character) ? NAME_SEPARATOR : 0)
+                  | ("/?&=;#,:\"'<> \t\r\n".indexOf(character) >= 0 ? COMPONENT_DELIMITER : 0));
 
   /** The prefixes by which providers mark their secret keys. */
   private static final String[] KEY_PREFIXES = {
@@ -119,7 +129,31 @@ final class TextRedaction {
         next++;
       }
     }
-    return next;
+    return text[index] < ' ' ? skipBinary(next) : next;
+  }
+
+  /** Returns the first index from {@code from} on at which a rule may match. */
+  private int skipBinary(int from) {
+    int limit = findAtSign(from) == end ? end - 2 : atIndex - MAX_LOCAL_PART_LENGTH;
+    int index = from;
+    for (; index < limit; index++) {
+      int unprintable = ((text[index + 1] - ' ') | (text[index + 2] - ' ')) >> 31;
+      if ((CLASSES[text[index] & 0xff] & (NAME_SEPARATOR | (SHAPE_START & ~unprintable))) != 0) {
+        break;
+      }
+    }
+    return document.credentials.getFilter().findCandidate(text, from, index, end);
+  }
+
+  /** Returns the index of the next at sign that a domain follows, or {@code end}. */
+  private int findAtSign(int from) {
+    if (atIndex < from) {
+      atIndex = from - 1;
+      do {
+        atIndex = Ascii.findText(text, atIndex + 1, end, "@");
+      } while (atIndex < end && Shapes.matchDomain(text, atIndex + 1, end) < 0);
+    }
+    return atIndex;
   }
 
   private boolean replaceByShape(int index, boolean numeric) {
@@ -135,11 +169,7 @@ final class TextRedaction {
     } else if (!wordStart) {
       return replaceShape(index, CardNumbers.matchCard(text, start, index, end));
     }
-    return (Ascii.isAlphanumeric(character)
-            || character == '+'
-            || character == '('
-            || character == '%')
-        && replaceWord(index, numeric);
+    return (CLASSES[character] & SHAPE_START) != 0 && replaceWord(index, numeric);
   }
 
   private boolean replaceWord(int index, boolean numeric) {
@@ -205,10 +235,7 @@ final class TextRedaction {
   }
 
   private boolean replaceEmailAddress(int index) {
-    if (atIndex < index) {
-      atIndex = Ascii.findText(text, index, end, "@");
-    }
-    if (atIndex == end || atIndex - index > MAX_LOCAL_PART_LENGTH) {
+    if (findAtSign(index) == end || atIndex - index > MAX_LOCAL_PART_LENGTH) {
       return false;
     }
     for (int position = index; position < atIndex; position++) {
@@ -222,7 +249,7 @@ final class TextRedaction {
     int domainEnd = Shapes.matchDomain(text, atIndex + 1, end);
     // In a binary format, a byte with its high bit set may be the string's length.
     boolean lengthPrefix = text[index] < 0 && ((text[index] & 0x40) == 0 || text[index + 1] >= 0);
-    if (domainEnd < 0 || lengthPrefix) {
+    if (lengthPrefix) {
       return false;
     }
     String localPart =
@@ -285,7 +312,10 @@ final class TextRedaction {
     if (index < componentEnd) {
       return false;
     }
-    componentEnd = Ascii.findAny(text, index, end, COMPONENT_DELIMITERS);
+    componentEnd = index;
+    while (componentEnd < end && (CLASSES[text[componentEnd] & 0xff] & COMPONENT_DELIMITER) == 0) {
+      componentEnd++;
+    }
     if (!PercentEncoding.hasEscape(text, index, componentEnd)) {
       return false;
     }

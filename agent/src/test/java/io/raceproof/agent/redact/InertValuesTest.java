@@ -13,9 +13,10 @@ class InertValuesTest {
     "4111111111111111, false",
     "a4111111111111111, false",
     "ad1200012030200359100100, false",
+    "Bearer abcdefgh12345678, false",
     "415-555-0132, false"
   })
-  void hexadecimalIdIsInertUnlessItMayHoldAShape(String value, boolean expected) {
+  void valueIsInertUnlessItMayHoldAShape(String value, boolean expected) {
     assertThat(InertValues.isInert(value.getBytes(StandardCharsets.UTF_8), 0, value.length()))
         .isEqualTo(expected);
   }

@@ -2,6 +2,9 @@ package io.raceproof.payload.format;
 
 /** Character classes and searches on ranges of bytes. */
 public final class Ascii {
+  private static final byte[] ALPHANUMERIC =
+      ByteTable.createTable(character -> isLetter(character) || isDigit(character) ? 1 : 0);
+
   private Ascii() {}
 
   public static boolean isDigit(int character) {
@@ -17,7 +20,7 @@ public final class Ascii {
   }
 
   public static boolean isAlphanumeric(int character) {
-    return isLetter(character) || isDigit(character);
+    return character <= 0xff && ALPHANUMERIC[character & 0xff] != 0;
   }
 
   public static boolean isWhitespace(int character) {
@@ -57,13 +60,12 @@ public final class Ascii {
 
   /** Returns the first index of {@code pattern} in the range, or {@code end} if it is absent. */
   public static int findText(byte[] text, int start, int end, String pattern) {
-    byte first = (byte) pattern.charAt(0);
-    for (int index = start; index < end; index++) {
-      if (text[index] == first && hasPrefix(text, index, end, pattern)) {
-        return index;
-      }
-    }
-    return end;
+    char first = pattern.charAt(0);
+    int index = start - 1;
+    do {
+      index = PackedBytes.findEither(text, index + 1, end, first, first);
+    } while (index < end && !hasPrefix(text, index, end, pattern));
+    return index;
   }
 
   /** Returns the first index of any of {@code characters} in the range, or {@code end}. */

@@ -12,6 +12,10 @@ public final class Base64Format {
   /** The first character of the encodings of what {@link Format#detectByPrefix} recognizes. */
   private static final String FIRST_CHARACTERS = "eWPHr";
 
+  private static final String ALPHANUMERIC_DIGITS =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789";
+  private static final byte[] SEXTETS = ByteTable.createTable(ALPHANUMERIC_DIGITS::indexOf);
+
   private Base64Format() {}
 
   static boolean isWrappedDocument(byte[] text, int start, int end) {
@@ -34,7 +38,10 @@ public final class Base64Format {
   public static boolean startsReadableContent(byte[] text, int start) {
     // The encodings of printable ASCII start with I to f, that of gzip with H, and Java's with r.
     boolean possible = (text[start] >= 'H' && text[start] <= 'f') || text[start] == 'r';
-    byte[] prefix = possible ? decodeText(text, start, start + MIN_LENGTH) : null;
+    byte[] prefix =
+        possible && !startsOpaqueContent(text, start)
+            ? decodeText(text, start, start + MIN_LENGTH)
+            : null;
     if (prefix == null) {
       return false;
     }
@@ -44,6 +51,17 @@ public final class Base64Format {
     }
     return printableCount == prefix.length
         || Format.detectByPrefix(prefix, 0, prefix.length) != null;
+  }
+
+  /** Rejects most words without allocating: they decode to unprintable bytes of no format. */
+  private static boolean startsOpaqueContent(byte[] text, int start) {
+    long decoded = 0;
+    for (int index = start; index < start + MIN_LENGTH; index++) {
+      decoded = (decoded << 6) | SEXTETS[text[index] & 0xff];
+    }
+    // A printable byte has bit 5 or 6, and not bit 7.
+    long unprintable = (decoded | ~((decoded << 1) | (decoded << 2))) & 0x808080808080L;
+    return decoded >= 0 && unprintable != 0 && !Format.mayStartPrefix((int) (decoded >> 40));
   }
 
   /** Returns null if the range is not Base64. */

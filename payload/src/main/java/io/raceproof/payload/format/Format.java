@@ -49,6 +49,11 @@ public enum Format {
     };
   }
 
+  /** Whether {@link #detectByPrefix} may recognize a text that starts with {@code character}. */
+  static boolean mayStartPrefix(int character) {
+    return Ascii.isWhitespace(character) || "{[<-\037\254\357".indexOf(character) >= 0;
+  }
+
   /** Skips a UTF-8 byte-order mark and whitespace. */
   static int skipPreamble(byte[] text, int start, int end) {
     boolean marked = Ascii.hasPrefix(text, start, end, "\357\273\277");

@@ -39,6 +39,10 @@ final class JsonFormat {
   }
 
   private int peekToken() {
+    return index < end && text[index] > ' ' ? text[index] : skipToToken();
+  }
+
+  private int skipToToken() {
     index = Ascii.skipWhitespace(text, index, end);
     return index < end ? text[index] & 0xff : -1;
   }
@@ -127,9 +131,7 @@ final class JsonFormat {
     int close = start;
     boolean escaped = false;
     for (; ; close += 2) {
-      while (close < end && bytes[close] != '"' && bytes[close] != '\\') {
-        close++;
-      }
+      close = PackedBytes.findEither(bytes, close, end, '"', '\\');
       if (close >= end) {
         return false;
       } else if (bytes[close] == '"') {

@@ -29,7 +29,10 @@ public final class CardNumbers {
    * have a major network's prefix and length, or groups of 4 to 6 digits.
    */
   public static int matchCard(byte[] text, int start, int index, int end) {
-    if (end - index < MIN_DIGIT_COUNT || text[index] < '2' || text[index] > '6') {
+    if (end - index < MIN_DIGIT_COUNT
+        || text[index] < '2'
+        || text[index] > '6'
+        || !Ascii.isDigit(text[index + 1])) {
       return -1;
     }
     byte[] digits = new byte[MAX_DIGIT_COUNT];

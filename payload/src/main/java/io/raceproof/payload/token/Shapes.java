@@ -1,6 +1,7 @@
 package io.raceproof.payload.token;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.ByteTable;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -37,6 +38,18 @@ public final class Shapes {
           + "LT20LU20LV21MC27MD24ME22MK19MR27MT31MU30NL18NO15PK24PL28PS29PT25QA29RO24RS22SA24SC31"
           + "SE24SI19SK24SM27SV28TN24TR26UA29VA22VG24XK20";
 
+  private static final byte[] IBAN_LENGTH_BY_COUNTRY = new byte[1 << 10];
+  private static final byte[] DIGIT_COUNTS =
+      ByteTable.createTable(character -> Ascii.isDigit(character) ? 1 : 0);
+
+  static {
+    for (int index = 0; index < IBAN_LENGTHS.length(); index += 4) {
+      int country = packCountry(IBAN_LENGTHS.charAt(index), IBAN_LENGTHS.charAt(index + 1));
+      IBAN_LENGTH_BY_COUNTRY[country] =
+          Byte.parseByte(IBAN_LENGTHS.substring(index + 2, index + 4));
+    }
+  }
+
   private Shapes() {}
 
   /** Whether {@code character} is a letter, a digit or a byte of a non-ASCII character. */
@@ -58,7 +71,7 @@ public final class Shapes {
   public static int countDigits(byte[] text, int start, int end) {
     int count = 0;
     for (int index = start; index < end; index++) {
-      count += Ascii.isDigit(text[index]) ? 1 : 0;
+      count += DIGIT_COUNTS[text[index] & 0xff];
     }
     return count;
   }
@@ -155,7 +168,10 @@ public final class Shapes {
 
   /** Matches a national phone or identity number that its grouping identifies. */
   public static int matchFormattedNumber(byte[] text, int start, int end) {
-    if (end - start < 4 || text[start] >= 'a' || Ascii.isLetter(text[start + 2])) {
+    if (end - start < 4
+        || text[start] >= 'a'
+        || Ascii.isLetter(text[start + 2])
+        || (Ascii.isDigit(text[start]) && Ascii.isAlphanumeric(text[start + 3]))) {
       return -1;
     }
     for (String template : NUMBER_TEMPLATES) {
@@ -171,15 +187,23 @@ public final class Shapes {
 
   /** Matches an IBAN in either letter case, whole or in groups of four. */
   public static int matchIban(byte[] text, int start, int end) {
-    if (end - start < MIN_IBAN_LENGTH || matchTemplate(text, start, end, "aa##") < 0) {
+    int length =
+        end - start < MIN_IBAN_LENGTH
+            ? 0
+            : IBAN_LENGTH_BY_COUNTRY[packCountry(text[start], text[start + 1])];
+    return length == 0 ? -1 : matchIbanOfLength(text, start, end, length);
+  }
+
+  /** Ignores letter case. Returns 0, without a branch, if either character is a digit. */
+  private static int packCountry(int first, int second) {
+    return (((first & 0x1f) << 5) | (second & 0x1f)) * (((first & second) >> 6) & 1);
+  }
+
+  private static int matchIbanOfLength(byte[] text, int start, int end, int length) {
+    if (matchTemplate(text, start, end, "aa##") < 0) {
       return -1;
     }
-    int entry =
-        IBAN_LENGTHS.indexOf("" + (char) (text[start] & ~0x20) + (char) (text[start + 1] & ~0x20));
-    if (entry < 0) {
-      return -1;
-    }
-    byte[] symbols = new byte[Integer.parseInt(IBAN_LENGTHS, entry + 2, entry + 4, 10)];
+    byte[] symbols = new byte[length];
     boolean grouped = text[start + 4] == ' ' || text[start + 4] == '+';
     int index = start;
     for (int count = 0; count < symbols.length; count++) {

@@ -1,6 +1,7 @@
 package io.raceproof.payload.token;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.ByteTable;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.crypto.Mac;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class TextPermutation {
   private static final String ALGORITHM = "HmacSHA256";
   private static final int ROUND_COUNT = 4;
+  private static final byte[] BASES =
+      ByteTable.createTable(character -> getClassBase((byte) character, false));
+  private static final byte[] RADIXES = ByteTable.createTable(base -> getRadix(base, false));
 
   private final byte[] key;
 
@@ -35,9 +39,9 @@ final class TextPermutation {
     byte[] tweak = new byte[end - start];
     int count = 0;
     for (int index = start; index < end; index++) {
-      int base = getClassBase(text[index], count == 0);
+      int base = count == 0 ? getClassBase(text[index], true) : BASES[text[index] & 0xff];
       if (base >= 0) {
-        radixes[count] = (byte) getRadix(base, count == 0);
+        radixes[count] = count == 0 ? (byte) getRadix(base, true) : RADIXES[base];
         symbols[count] = (byte) (text[index] < 0 ? 0 : (text[index] | 0x20) - base);
         tweak[count] = text[index] < 0 ? text[index] : radixes[count];
         count++;
@@ -46,7 +50,7 @@ final class TextPermutation {
     permuteSymbols(symbols, radixes, tweak, count);
     count = 0;
     for (int index = start; index < end; index++) {
-      int base = getClassBase(text[index], count == 0);
+      int base = count == 0 ? getClassBase(text[index], true) : BASES[text[index] & 0xff];
       if (base >= 0) {
         text[index] =
             (byte) (base + symbols[count++] - (Ascii.isUpperCase(text[index]) ? 0x20 : 0));

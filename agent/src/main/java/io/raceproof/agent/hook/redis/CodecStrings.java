@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.payload.format.PackedBytes;
 import io.raceproof.protocol.codec.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -43,7 +44,9 @@ final class CodecStrings {
   static byte[] redactSegments(byte[] value, UnaryOperator<byte[]> redaction) {
     byte[] result = value;
     int start = 0;
-    for (int index = 1; index < value.length; index++) {
+    for (int index = PackedBytes.findNonAscii(value, 1, value.length);
+        index < value.length;
+        index++) {
       boolean endsString = value[0] == KRYO_STRING && value[1] > 0 && index == value.length - 1;
       boolean marked = value[index] < 0 && (endsString || endsLongNumber(value, index));
       if (marked || (start > 0 && index == value.length - 1)) {

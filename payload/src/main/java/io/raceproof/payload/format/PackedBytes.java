@@ -1,0 +1,63 @@
+package io.raceproof.payload.format;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Searches eight bytes at a time. A search returns the first matching index, or {@code end}. */
+public final class PackedBytes {
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private PackedBytes() {}
+
+  /** Returns the first eight bytes of the range in little-endian order, padded with zeros. */
+  public static long packPrefix(byte[] text, int start, int end) {
+    long word = readWord(text, start);
+    return end - start >= Long.BYTES ? word : word & ~(-1L << ((end - start) * Byte.SIZE));
+  }
+
+  static int findEither(byte[] text, int start, int end, char first, char second) {
+    for (int index = start; index < end; index += Long.BYTES) {
+      long word = readWord(text, index);
+      long matches = markFirstMatch(word, first) | markFirstMatch(word, second);
+      if (matches != 0) {
+        return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >>> 3));
+      }
+    }
+    return end;
+  }
+
+  public static int findNonAscii(byte[] text, int start, int end) {
+    for (int index = start; index < end; index += Long.BYTES) {
+      long matches = readWord(text, index) & HIGH_BITS;
+      if (matches != 0) {
+        return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >>> 3));
+      }
+    }
+    return end;
+  }
+
+  /** Sets the high bit of the first byte that equals {@code character}, and of none before it. */
+  private static long markFirstMatch(long word, char character) {
+    long difference = word ^ (LOW_BITS * character);
+    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+  }
+
+  /** Bytes past the array's end are zero. */
+  private static long readWord(byte[] text, int index) {
+    return index <= text.length - Long.BYTES
+        ? (long) WORD_VIEW.get(text, index)
+        : readPartialWord(text, index);
+  }
+
+  private static long readPartialWord(byte[] text, int start) {
+    long word = 0;
+    for (int index = text.length - 1; index >= start; index--) {
+      word = (word << Byte.SIZE) | (text[index] & 0xff);
+    }
+    return word;
+  }
+}
