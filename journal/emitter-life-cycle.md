@@ -49,3 +49,9 @@ It gained seven kinds of fault, and one round in eight now lasts up to three mor
 
 One generator draws both faults and delays, so any change to the product changes a seed's later faults. A failed seed that passes after a fix
 shows little; only a new large run does.
+
+After the first fix, 0 of 2,400 histories had a partial trace. Four scripted variants failed to reproduce it, so only random histories cover it.
+
+Of 10,000 histories at `72d5804`, seed 3169 failed. A collector that had been ejected for minutes restarted with a log of a few seconds, and took its oldest
+batch for the edge of retention. Witnesses with a missing batch near that edge were discarded. The estimate is now at most the newest batch's time minus the
+retention. The 10,000 were not repeated after that.

@@ -215,7 +215,7 @@ Mistakes of the test and its use:
 
 ### Final round
 
-On `d1ce3ab`, eight random runs had 252 faults and seven scenarios 38. [The manual](../docs/guarantees.md#results) lists each run. The aim of
+On `d1ce3ab`, eight random runs had 252 faults and seven scenarios 38.  The aim of
 200 faults without a violation was missed: the six clean runs add up to 186, and two runs failed. Seed 418 was repeated because its fault had
 been fixed; a seed does not fix timing, so its pass is weak evidence of that. Seeds 512 to 514 were added to reach 200 faults, before any random
 run had ended.
@@ -227,3 +227,57 @@ run had ended.
 
 A cluster that cannot probe has no evidence of the time of death, so `incomplete` is the safe answer. But the design promises that only the
 seconds before the death are affected, and the rule keeps its margin of 2 s.
+
+| Options | Seed | Faults | Slowest report | Result |
+|---|---|---|---|---|
+| `--seconds 620` | 504 | 31 | 100 s | No violation |
+| `--seconds 620 --overlap 2` | 503 | 38 | 68 s | No violation |
+| `--seconds 620 --overlap 3` | 501 | 36 | 133 s | **17 violations**: timely probes 14 to 16 s after an emitter's death stayed `incomplete` |
+| `--seconds 620 --overlap 3 --collectors 5` | 502 | 36 | 184 s | No violation |
+| `--seconds 480 --overlap 3` | 418 | 30 | 91 s | No violation |
+| `--seconds 240 --overlap 3` | 512 | 30 | 42 s | **1 violation**: a timely race 2.6 s after an emitter's death stayed `incomplete` |
+| `--seconds 240 --overlap 3` | 513, 514 | 51 | 53 s | No violation |
+
+## Blind spots closed after 0.1.0
+
+| Blind spot | Now |
+|---|---|
+| Faults ended within 20 s | Every tenth group lasts 130 s |
+| Any late emitter waived a report, and so did any earlier late batch | Only the batches around the conflict, of its own service or one with over 255 patterns |
+| Completeness was checked on a conflict's own accesses | On the seals and gaps of every emitter of its service |
+| Only the final reports were compared | Each answer with the previous one, and a report's keys at every change |
+| Machines were healthy or dead, and operators were right | Seven more kinds of fault. The kernel had no netem, so loss is an nftables rule and bandwidth a token bucket |
+
+Two exemptions came with the new faults. Completeness is not required while an operator's wrong retirement may be in effect, and a vanished
+host's emitter counts until it is retired.
+
+### Second review of earlier changes
+
+| Change | Verdict |
+|---|---|
+| The simulation's checker exempted all other key patterns | Looser than the design. It now covers every access of a service that touches the pattern |
+| `ClusterClockTest`, the removed clock tolerance, graceful shutdown | As strict or stricter |
+| `OverloadTest` bounds of 70% and 55% | Set after measuring, so they detect regressions and show no target. Unchanged. The original case, 3x on 128 KiB/s disks, now runs only with an added frequent race |
+| The fault test's rules | Too loose in the ways listed above |
+
+### Runs
+
+The machine's load average was 30 to 220 on 32 cores. Settling was limited to 45 to 120 s instead of 300.
+
+| Build | Seed | Faults | Result |
+|---|---|---|---|
+| Before `1668cc6` | 512 | 21 | No violation |
+| The same | 601 | | The harness failed: nft refuses `mod 100 < 100` |
+| `1668cc6` | 501, 601 | 48, 16 | In each, 5 bundles differed from the events sent, because bundles now tokenize requests. The comparison now masks letters and digits in HTTP requests, which is looser. Nothing else |
+| After `72d5804` | 412, 602 | 4, 12 | 955 and 60 violations. The API had begun to group inconclusive findings, which hid the probes; the observer now lists each group's members. At load 200, three reports also took 331 to 365 s and three probes stayed pending |
+| Before `6116b36` | 412, 602, 604 | 4, 21, 3 | No violation. Seed 602 had faults of 130 s |
+| `6116b36` | 512, 606 | 15, 41 | No violation |
+| `6116b36` | 605 | 24 | 4 reports after 303 to 385 s. One waited in the replay queue for 281 s, and three were admitted to it five minutes late. Not fixed |
+| `6116b36` | 501 | 18 | 10 probes without a finding and 17 undecided |
+
+In seed 501 one collector got a stale disk while a second was killed. All became ready, and then the second got an empty disk. A restarted collector
+copied its recovered batches again only after seeing a peer leave, and it had seen none. A scripted simulation reproduced the single copies. It now always
+copies them, which roughly doubles the repair traffic of a restart; that cost was not measured. Detecting a peer's lost data instead would need an
+exchange of batch ids, since a stale disk looks intact.
+
+The aim of 200 faults without a violation on one commit was missed again.
