@@ -8,6 +8,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.json.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +49,29 @@ public final class Labels {
                             ? frame.className() + "." + frame.methodName()
                             : frame.fileName() + ":" + frame.line()));
     return String.join(" > ", locations);
+  }
+
+  /**
+   * Removes the innermost frames of {@code site} that send several kinds of command in {@code
+   * proof}. They belong to the service's store client, not to the code at fault.
+   */
+  public static Site removeClientFrames(Proof proof, Site site) {
+    List<CodeFrame> frames = site.frames();
+    int clientFrameCount = 0;
+    while (clientFrameCount < frames.size() - 1
+        && countCommandNames(proof, frames.subList(0, clientFrameCount + 1)) > 1) {
+      clientFrameCount++;
+    }
+    return Site.of(
+        site.service(), site.endpoint(), frames.subList(clientFrameCount, frames.size()));
+  }
+
+  private static long countCommandNames(Proof proof, List<CodeFrame> innermostFrames) {
+    return proof.schedule().stream()
+        .filter(step -> Collections.indexOfSubList(step.site().frames(), innermostFrames) == 0)
+        .map(step -> step.operation().split(" ", 2)[0])
+        .distinct()
+        .count();
   }
 
   /** Returns the actor's name and the leading words of its description that fit a column title. */

@@ -47,7 +47,13 @@ public final class FindingReport {
     }
     Explanation explanation = getExplanation(proof);
     blocks.add(describeHarm(finding, proof, explanation));
-    addSection(blocks, "Code to change", describeSites(explanation.sites()));
+    addSection(
+        blocks,
+        "Code to change",
+        describeSites(
+            explanation.sites().stream()
+                .map(site -> Labels.removeClientFrames(proof, site))
+                .toList()));
     blocks.addAll(List.of(new Heading("Fix"), new Paragraph(explanation.fix())));
     blocks.addAll(describeReproduction(proof));
     addSection(blocks, "Harms with this root cause", describeVariants(detail));

@@ -24,7 +24,7 @@ class ReportFormatTest {
                 .split("== Outcomes", 2)[0])
         .containsSubsequence(
             "lost update", "high", "accepted wrongly", "Checkout.java:58", "Use DECRBY.")
-        .doesNotContain("Stock.java", "First seen");
+        .doesNotContain("Stock.java", "Redis.java", "First seen");
   }
 
   @Test

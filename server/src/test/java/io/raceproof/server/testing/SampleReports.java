@@ -44,16 +44,19 @@ public final class SampleReports {
   public static final String MARKUP =
       "<img src=x onerror=\"document.title='injected'\">[a](b)|`c`</script>";
   private static final Origin INVENTORY = new Origin(1, "inventory", "inventory-0", "5f1c");
+  private static final CodeFrame CLIENT_FRAME =
+      new CodeFrame("shop.Redis", "send", "Redis.java", 12);
   private static final Site READ_SITE =
       Site.of(
           "inventory",
           "GET /stock/{}",
-          List.of(new CodeFrame("shop.Stock", "getCount", "Stock.java", 31)));
+          List.of(CLIENT_FRAME, new CodeFrame("shop.Stock", "getCount", "Stock.java", 31)));
   private static final Site WRITE_SITE =
       Site.of(
           "checkout",
           "POST /checkout",
-          List.of(new CodeFrame("shop.Checkout", "reserveItem", "Checkout.java", 58)));
+          List.of(
+              CLIENT_FRAME, new CodeFrame("shop.Checkout", "reserveItem", "Checkout.java", 58)));
 
   private SampleReports() {}
 
