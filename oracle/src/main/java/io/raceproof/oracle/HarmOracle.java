@@ -141,7 +141,7 @@ public final class HarmOracle {
                     && cells.stream()
                         .allMatch(
                             cell ->
-                                cell.element() == null || !cell.isState()
+                                (cell.element() == null || !cell.isState())
                                     ? actual.agreesOn(cell, expected)
                                     : actual.countElements(cell) == expected.countElements(cell)));
   }

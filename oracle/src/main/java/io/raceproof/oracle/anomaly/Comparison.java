@@ -8,6 +8,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -160,6 +161,26 @@ public final class Comparison {
 
   public Observation getSoloRun(int actor) {
     return getSerialRun(List.of(actor));
+  }
+
+  /**
+   * Whether the request has a safe method and keeps to it: it changes no stored record and hands no
+   * work to a consumer.
+   */
+  public boolean isReadOnly(int actor) {
+    return getSoloBehavior(actor).hasSafeMethod()
+        && getSoloBehavior(actor)
+            .streamEvents()
+            .noneMatch(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty())
+        && getSoloRun(actor)
+            .streamAccesses(actor)
+            .noneMatch(
+                write ->
+                    write.isWrite()
+                        && !write.isAddition()
+                        && !write.getResource().field().isEmpty()
+                        && seed.streamCells()
+                            .anyMatch(cell -> cell.resource().equals(write.getResource())));
   }
 
   public Behavior getSoloBehavior(int actor) {

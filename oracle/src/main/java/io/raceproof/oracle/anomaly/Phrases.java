@@ -32,8 +32,10 @@ public final class Phrases {
             Comparator.comparingLong(
                 each ->
                     comparison.listReferences().stream()
-                        .filter(reference -> reference.agreesOn(each, suspect))
-                        .count()));
+                                .filter(reference -> reference.agreesOn(each, suspect))
+                                .count()
+                            * 2
+                        + (suspect.getValue(each) == null ? 1 : 0)));
     String expected =
         comparison.listReferences().stream()
             .filter(reference -> !reference.agreesOn(cell, suspect))

@@ -69,10 +69,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
 
   public boolean isAnswered() {
     return refusals.stream()
-        .anyMatch(
-            refusal ->
-                refusal.isAnswered()
-                    && !comparison.getSoloBehavior(refusal.actor()).hasSafeMethod());
+        .anyMatch(refusal -> refusal.isAnswered() && !comparison.isReadOnly(refusal.actor()));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,24 +67,35 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
   }
 
   /** Whether the refused work sends a call or a message, whose receiver may ignore a repeat. */
-  boolean omitsMessage() {
+  boolean omitsMessage(Cell cell) {
+    // A receiver that writes the cell itself has not ignored the repeat.
+    List<Event> checks = serial.streamAccesses(actor).map(StepAccess::getEvent).toList();
     return comparison
-        .getSoloBehavior(actor)
-        .streamEvents()
-        .filter(
-            event ->
-                event.kind() == EventKind.CALL
-                    || comparison
-                        .getSoloRun(actor)
-                        .streamAccesses()
+            .getSoloRun(actor)
+            .streamWrites(cell)
+            .anyMatch(
+                write ->
+                    checks.stream()
                         .anyMatch(
-                            access ->
-                                access.getEvent().equals(event)
-                                    && Healing.isDelivered(access, comparison.getSoloRun(actor))))
-        .anyMatch(
-            event ->
-                listOmittedActions().stream()
-                    .anyMatch(action -> action.frames().equals(event.site().frames())));
+                            check -> check.site().endpoint().equals(write.getSite().endpoint())))
+        && comparison
+            .getSoloBehavior(actor)
+            .streamEvents()
+            .filter(
+                event ->
+                    event.kind() == EventKind.CALL
+                        || comparison
+                            .getSoloRun(actor)
+                            .streamAccesses()
+                            .anyMatch(
+                                access ->
+                                    access.getEvent().equals(event)
+                                        && Healing.isDelivered(
+                                            access, comparison.getSoloRun(actor))))
+            .anyMatch(
+                event ->
+                    listOmittedActions().stream()
+                        .anyMatch(action -> action.frames().equals(event.site().frames())));
   }
 
   /** Lists the cells that the earlier actors changed in the keys which the refused actor checks. */

@@ -112,7 +112,7 @@ record SurplusWrites(DoubleWins win) {
             .streamActors()
             .filter(each -> comparison.getSoloRun(each).agreesOn(cell, suspect))
             .count();
-    if (comparison.getSoloBehavior(actor).hasSafeMethod()
+    if (comparison.isReadOnly(actor)
         || agreeingSoloCount
             > (cell.element() == null && win.listCheckedCells().contains(cell) ? 0 : 1)) {
       return false;
@@ -124,7 +124,7 @@ record SurplusWrites(DoubleWins win) {
                 || (ownRecord && cell.element() == null && refusal.serial().getValue(cell) != null))
             && (ownRecord
                 ? exclusive
-                : !refusal.omitsMessage()
+                : !refusal.omitsMessage(cell)
                     && !comparison.getObserver().dependsOnClock(suspect.getSubject(), cell)))
         || carriesAmount(cell, actor);
   }

@@ -25,8 +25,7 @@ public record WorkCounts(Comparison comparison) {
       return false;
     }
     boolean readOnlyRequests =
-        accesses.stream()
-            .allMatch(access -> comparison.getSoloBehavior(access.getActor()).hasSafeMethod());
+        accesses.stream().allMatch(access -> comparison.isReadOnly(access.getActor()));
     boolean undisturbedPath =
         comparison
             .streamActors()
