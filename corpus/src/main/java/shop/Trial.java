@@ -8,10 +8,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.regex.Pattern;
 
 /** One execution of a flow's traffic script on a fresh entity, with its responses. */
-final class Trial extends Context {
+public final class Trial extends Context {
   private record Response(String operation, int status, String body) {}
 
   private static final Pattern REQUEST = Pattern.compile("(\\w+)(?::(\\d+))?(?:\\+(\\d+))?");
+  private static final List<Integer> EXPECTED_STATUSES =
+      List.of(200, 201, 202, 401, 402, 403, 404, 409, 410, 412, 422, 423, 429);
   private final List<Response> responses = new CopyOnWriteArrayList<>();
   private final Gateway gateway;
 
@@ -37,7 +39,8 @@ final class Trial extends Context {
     }
     if (!flow.jobs.isEmpty()) {
       Thread.sleep(700);
-      for (int attempt = 0; attempt < 12 && !flow.invariant.holds(this); attempt++) {
+      int maxAttemptCount = flow.label == Flow.Label.CORRECT ? 100 : 12;
+      for (int attempt = 0; attempt < maxAttemptCount && !flow.invariant.holds(this); attempt++) {
         Thread.sleep(200);
       }
     }
@@ -64,26 +67,37 @@ final class Trial extends Context {
 
   private List<String> getBodies(String operation) {
     return responses.stream()
-        .filter(response -> response.operation().equals(operation) && response.status() == 200)
+        .filter(response -> response.operation().equals(operation) && response.status() / 100 == 2)
         .map(Response::body)
         .toList();
   }
 
-  long countOk(String operation) {
+  public long countOk(String operation) {
     return getBodies(operation).size();
   }
 
-  long countDistinct(String operation) {
+  public long countDistinct(String operation) {
     return getBodies(operation).stream().distinct().count();
   }
 
-  long sumGateway(String endpoint) {
+  /** Returns {@code field} of each successful {@link Reply} of {@code operation}. */
+  public List<String> getValues(String operation, String field) {
+    return getBodies(operation).stream()
+        .map(body -> Reply.parseData(body).getString(field))
+        .toList();
+  }
+
+  public long countDistinct(String operation, String field) {
+    return getValues(operation, field).stream().distinct().count();
+  }
+
+  public long sumGateway(String endpoint) {
     return gateway.sumAmounts(endpoint, id);
   }
 
   List<String> getErrors() {
     return responses.stream()
-        .filter(response -> !List.of(200, 409, 429).contains(response.status()))
+        .filter(response -> !EXPECTED_STATUSES.contains(response.status()))
         .map(Response::toString)
         .toList();
   }

@@ -1,8 +1,10 @@
-package shop;
+package shop.set1;
 
 import java.sql.Connection;
 import java.util.List;
 import java.util.UUID;
+import shop.Catalog;
+import shop.Service;
 
 /** Bugs on SQL rows. Every serial order of the requests satisfies the invariant. */
 final class SqlBugFlows {

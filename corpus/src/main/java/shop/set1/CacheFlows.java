@@ -1,6 +1,9 @@
-package shop;
+package shop.set1;
 
 import java.util.UUID;
+import shop.Catalog;
+import shop.Context;
+import shop.Service;
 
 /** Correct caches, indexes and metrics. */
 final class CacheFlows {

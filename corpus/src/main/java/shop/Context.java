@@ -6,6 +6,8 @@ import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -24,18 +26,18 @@ import redis.clients.jedis.params.SetParams;
  *
  * <p>In SQL, "@" expands to the flow's table prefix, and :id, :user and :amount bind the input.
  */
-class Context {
-  record Input(long id, String user, long amount) {}
+public class Context {
+  public record Input(long id, String user, long amount) {}
 
-  interface Block {
+  public interface Block {
     void run() throws Exception;
   }
 
   /** Ends a request with a 4xx status. */
-  static final class RejectedException extends RuntimeException {
+  public static final class RejectedException extends RuntimeException {
     final int status;
 
-    RejectedException(int status, String message) {
+    public RejectedException(int status, String message) {
       super(message);
       this.status = status;
     }
@@ -47,14 +49,14 @@ class Context {
   private static final String UNLOCK_SCRIPT =
       "if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) end return 0";
 
-  final JedisPooled redis = REDIS;
-  final Flow flow;
-  final long id;
-  final String user;
-  final long amount;
+  public final JedisPooled redis = REDIS;
+  public final Flow flow;
+  public final long id;
+  public final String user;
+  public final long amount;
   private Connection transaction;
 
-  Context(Flow flow, Input input) {
+  public Context(Flow flow, Input input) {
     this.flow = flow;
     id = input.id();
     user = input.user();
@@ -77,50 +79,50 @@ class Context {
   }
 
   /** Opens a dedicated connection, for WATCH and MULTI. */
-  Jedis openJedis() {
+  public Jedis openJedis() {
     return new Jedis("127.0.0.1", Service.REDIS_PORT);
   }
 
-  String toKey(String part) {
+  public String toKey(String part) {
     return flow.name + ":" + part + ":" + id;
   }
 
-  String getString(String part) {
+  public String getString(String part) {
     return redis.get(toKey(part));
   }
 
-  long getLong(String part) {
+  public long getLong(String part) {
     return parseLong(getString(part));
   }
 
-  long getField(String part, String field) {
+  public long getField(String part, String field) {
     return parseLong(redis.hget(toKey(part), field));
   }
 
-  static long parseLong(String value) {
+  public static long parseLong(String value) {
     return value == null ? 0 : Long.parseLong(value);
   }
 
-  void setValue(String part, Object value) {
+  public void setValue(String part, Object value) {
     redis.set(toKey(part), value.toString());
   }
 
-  long incrementBy(String part, long delta) {
+  public long incrementBy(String part, long delta) {
     return redis.incrBy(toKey(part), delta);
   }
 
-  boolean setIfAbsent(String part, String value, long ttlSeconds) {
+  public boolean setIfAbsent(String part, String value, long ttlSeconds) {
     return redis.set(toKey(part), value, SetParams.setParams().nx().ex(ttlSeconds)) != null;
   }
 
-  long evalScript(String script, String part, Object... arguments) {
+  public long evalScript(String script, String part, Object... arguments) {
     return (Long)
         redis.eval(
             script, List.of(toKey(part)), Arrays.stream(arguments).map(Object::toString).toList());
   }
 
   /** Returns the cached value of {@code part}, which {@code loader} computes on a miss. */
-  String getCached(String part, long ttlSeconds, Callable<Object> loader) throws Exception {
+  public String getCached(String part, long ttlSeconds, Callable<Object> loader) throws Exception {
     String value = getString(part);
     if (value == null) {
       value = String.valueOf(loader.call());
@@ -134,7 +136,7 @@ class Context {
    * Runs {@code block} under the entity's Redis lock, or rejects after {@code attemptCount}
    * attempts.
    */
-  void runLocked(int attemptCount, Block block) throws Exception {
+  public void runLocked(int attemptCount, Block block) throws Exception {
     String token = UUID.randomUUID().toString();
     for (int attempt = 1; !setIfAbsent("lock", token, 120); attempt++) {
       require(attempt < attemptCount, "busy");
@@ -147,32 +149,36 @@ class Context {
     }
   }
 
-  void enqueueMessage() {
+  public void enqueueMessage() {
     redis.lpush(flow.name + ":queue", Http.JSON.toJson(new Input(id, user, amount)));
   }
 
-  void simulateWork() throws InterruptedException {
+  public void simulateWork() throws InterruptedException {
     Thread.sleep(60);
   }
 
-  void require(boolean condition, String message) {
+  public void require(boolean condition, String message) {
+    require(condition, 409, message);
+  }
+
+  public void require(boolean condition, int status, String message) {
     if (!condition) {
-      throw new RejectedException(409, message);
+      throw new RejectedException(status, message);
     }
   }
 
-  void requireQuota(boolean available) {
+  public void requireQuota(boolean available) {
     if (!available) {
       throw new RejectedException(429, "rate limit exceeded");
     }
   }
 
-  void runTransaction(Block block) throws Exception {
+  public void runTransaction(Block block) throws Exception {
     runTransaction(Connection.TRANSACTION_READ_COMMITTED, block);
   }
 
   /** Runs {@code block} at {@code isolation}, and retries serialization failures. */
-  void runTransaction(int isolation, Block block) throws Exception {
+  public void runTransaction(int isolation, Block block) throws Exception {
     for (int attempt = 1; ; attempt++) {
       try (Connection connection = DATABASE.getConnection()) {
         if (isolation != Connection.TRANSACTION_READ_COMMITTED) {
@@ -229,11 +235,11 @@ class Context {
     }
   }
 
-  int update(String sql, Object... arguments) throws SQLException {
+  public int update(String sql, Object... arguments) throws SQLException {
     return executeSql(sql, arguments, PreparedStatement::executeUpdate);
   }
 
-  List<Map<String, Object>> queryRows(String sql, Object... arguments) throws SQLException {
+  public List<Map<String, Object>> queryRows(String sql, Object... arguments) throws SQLException {
     return executeSql(
         sql,
         arguments,
@@ -253,7 +259,7 @@ class Context {
         });
   }
 
-  String queryString(String sql, Object... arguments) throws SQLException {
+  public String queryString(String sql, Object... arguments) throws SQLException {
     return executeSql(
         sql,
         arguments,
@@ -264,45 +270,46 @@ class Context {
         });
   }
 
-  long queryLong(String sql, Object... arguments) throws SQLException {
+  public long queryLong(String sql, Object... arguments) throws SQLException {
     return parseLong(queryString(sql, arguments));
   }
 
-  long selectLong(String table, String expression) throws SQLException {
+  public long selectLong(String table, String expression) throws SQLException {
     return queryLong("select " + expression + " from @" + table + " where id = :id");
   }
 
-  String selectStatus(String table) throws SQLException {
+  public String selectStatus(String table) throws SQLException {
     return queryString("select status from @" + table + " where id = :id");
   }
 
-  long countRows(String table) throws SQLException {
+  public long countRows(String table) throws SQLException {
     return queryLong("select count(*) from @" + table + " where parent_id = :id");
   }
 
-  boolean compareAndSetStatus(String table, String expected, String next) throws SQLException {
+  public boolean compareAndSetStatus(String table, String expected, String next)
+      throws SQLException {
     return update(
             "update @" + table + " set status = ? where id = :id and status = ?", next, expected)
         == 1;
   }
 
-  HttpResponse<String> sendRequest(String operation, Input input) throws Exception {
+  public HttpResponse<String> sendRequest(String operation, Input input) throws Exception {
     Flow.Endpoint endpoint = flow.endpoints.get(operation);
     return Http.sendRequest(
         endpoint.method(), endpoint.service().getPort(), flow.getPath(operation) + id, input, null);
   }
 
   /** Forwards the input to {@code operation}, and returns false if its service rejects it. */
-  boolean callService(String operation) throws Exception {
+  public boolean callService(String operation) throws Exception {
     int status = sendRequest(operation, new Input(id, user, amount)).statusCode();
     if (status >= 500) {
       throw new IOException(operation + " returned status " + status);
     }
-    return status == 200;
+    return status / 100 == 2;
   }
 
   /** Returns false if the gateway declines. {@code idempotencyKey} may be null. */
-  boolean callGateway(String endpoint, long cents, String idempotencyKey) throws Exception {
+  public boolean callGateway(String endpoint, long cents, String idempotencyKey) throws Exception {
     return Http.sendRequest(
                 "POST",
                 Service.GATEWAY_PORT,
@@ -311,5 +318,86 @@ class Context {
                 idempotencyKey)
             .statusCode()
         == 200;
+  }
+
+  /** Returns the data of the {@link Reply} of {@code operation}, or propagates its rejection. */
+  public Document fetchDocument(String operation) throws Exception {
+    var response = sendRequest(operation, new Input(id, user, amount));
+    require(response.statusCode() / 100 == 2, response.statusCode(), operation + "_failed");
+    return Reply.parseData(response.body());
+  }
+
+  /** Returns the JSON document at {@code part}, which is empty if the key is absent. */
+  public Document loadDocument(String part) {
+    return Document.parseJson(getString(part));
+  }
+
+  /** Sets {@code updatedAt} in {@code document}, stores it at {@code part} and returns it. */
+  public Document saveDocument(String part, Document document) {
+    setValue(part, document.updateTimestamp().toJson());
+    return document;
+  }
+
+  /** Applies {@code mutation} under WATCH, and repeats it after a conflict. */
+  public Document updateDocument(String part, Document.Mutation mutation) throws Exception {
+    try (Jedis jedis = openJedis()) {
+      for (int attempt = 0; attempt < 20; attempt++) {
+        jedis.watch(toKey(part));
+        Document document = Document.parseJson(jedis.get(toKey(part)));
+        mutation.apply(document);
+        simulateWork();
+        var multi = jedis.multi();
+        multi.set(toKey(part), document.updateTimestamp().toJson());
+        if (multi.exec() != null) {
+          return document;
+        }
+      }
+    }
+    throw new RejectedException(409, "too_many_conflicts");
+  }
+
+  public List<Document> queryDocuments(String sql, Object... arguments) throws SQLException {
+    return queryRows(sql, arguments).stream().map(Document::fromRow).toList();
+  }
+
+  /** Returns the first row of {@code sql}, or an empty document. */
+  public Document queryDocument(String sql, Object... arguments) throws SQLException {
+    return queryDocuments(sql, arguments).stream().findFirst().orElseGet(Document::new);
+  }
+
+  public Document selectRow(String table) throws SQLException {
+    return queryDocument("select * from @" + table + " where id = :id");
+  }
+
+  public Document lockRow(String table) throws SQLException {
+    return queryDocument("select * from @" + table + " where id = :id for update");
+  }
+
+  /**
+   * Inserts into a {@linkplain Flow#addRecordTable record table}. Returns the new UUID, or null
+   * after a unique conflict.
+   */
+  public String insertRecord(String table, String kind, long recordAmount) throws SQLException {
+    UUID recordId = UUID.randomUUID();
+    try {
+      update(
+          "insert into @"
+              + table
+              + " (id, parent_id, actor, kind, amount, created_at) values (?, :id, :user, ?, ?, ?)",
+          recordId,
+          kind,
+          recordAmount,
+          Timestamp.from(Instant.now()));
+      return recordId.toString();
+    } catch (SQLException e) {
+      if ("23505".equals(e.getSQLState())) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  public long sumRecords(String table) throws SQLException {
+    return queryLong("select coalesce(sum(amount), 0) from @" + table + " where parent_id = :id");
   }
 }

@@ -1,6 +1,9 @@
-package shop;
+package shop.set1;
 
 import java.util.List;
+import shop.Catalog;
+import shop.Context;
+import shop.Service;
 
 /** Correct order processing, outboxes and sagas. */
 final class OrderFlows {

@@ -1,7 +1,10 @@
-package shop;
+package shop.set1;
 
 import java.util.UUID;
 import redis.clients.jedis.Jedis;
+import shop.Catalog;
+import shop.Context;
+import shop.Service;
 
 /** Correct payments, refunds and balances. */
 final class PaymentFlows {

@@ -1,17 +1,16 @@
-package shop;
+package shop.set1;
 
 import java.util.ArrayList;
 import java.util.List;
+import shop.Catalog;
+import shop.Flow;
+import shop.Service;
 
-/** Registers flows under a URL group, with a label and a default service. */
-record Catalog(List<Flow> flows, String group, Flow.Label label, Service service) {
-  Flow addFlow(String name, String description) {
-    Flow flow = new Flow(group, name, label, service, description);
-    flows.add(flow);
-    return flow;
-  }
+/** The flows of set 1, with their labels. */
+public final class FlowSet {
+  private FlowSet() {}
 
-  static List<Flow> loadFlows() {
+  public static List<Flow> loadFlows() {
     List<Flow> flows = new ArrayList<>();
     CacheFlows.registerFlows(new Catalog(flows, "catalog", Flow.Label.CORRECT, Service.STOREFRONT));
     AccountFlows.registerFlows(

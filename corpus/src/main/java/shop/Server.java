@@ -54,10 +54,12 @@ public final class Server {
               ? Http.readBody(exchange, Context.Input.class)
               : new Context.Input(
                   Long.parseLong(path.substring(path.lastIndexOf('/') + 1)), "guest", 0);
-      Http.sendResponse(
-          exchange,
-          200,
-          Collections.singletonMap("result", endpoint.handler().handle(new Context(flow, input))));
+      Object result = endpoint.handler().handle(new Context(flow, input));
+      if (result instanceof Reply reply) {
+        Http.sendResponse(exchange, reply.status(), reply.toEnvelope());
+      } else {
+        Http.sendResponse(exchange, 200, Collections.singletonMap("result", result));
+      }
     } catch (Context.RejectedException e) {
       Http.sendResponse(exchange, e.status, Map.of("error", e.getMessage()));
     } catch (Exception e) {

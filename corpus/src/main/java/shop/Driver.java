@@ -9,14 +9,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Prints the schema, or drives and audits flows. Arguments: schema|drive, and comma-separated
- * names.
+ * Prints the schema, or drives and audits flows. Arguments: schema|drive|serial, and
+ * comma-separated names.
  */
 public final class Driver {
   private record Audit(
       String name,
       Flow.Label label,
       String description,
+      boolean hasJobs,
       int trialCount,
       int violationCount,
       TreeSet<String> errors) {}
@@ -25,9 +26,11 @@ public final class Driver {
   private static final int MAX_TRIAL_COUNT = 12;
   private final AtomicLong nextId = new AtomicLong(410_000);
   private final Gateway gateway = new Gateway();
-  private final ExecutorService requestExecutor = Executors.newCachedThreadPool();
+  private final boolean serial;
 
-  private Driver() {}
+  private Driver(boolean serial) {
+    this.serial = serial;
+  }
 
   public static void main(String[] arguments) {
     List<Flow> flows = Catalog.loadFlows();
@@ -45,7 +48,7 @@ public final class Driver {
     try {
       System.out.println(
           Http.JSON.toJson(
-              new Driver()
+              new Driver(arguments[0].equals("serial"))
                   .auditFlows(flows.stream().filter(flow -> names.contains(flow.name)).toList())));
       System.exit(0);
     } catch (Exception e) {
@@ -69,6 +72,8 @@ public final class Driver {
   }
 
   private Audit auditFlow(Flow flow) {
+    ExecutorService requestExecutor =
+        serial ? Executors.newSingleThreadExecutor() : Executors.newCachedThreadPool();
     int violationCount = 0;
     int trialCount = 0;
     TreeSet<String> errors = new TreeSet<>();
@@ -86,6 +91,14 @@ public final class Driver {
       }
       errors.addAll(trial.getErrors());
     }
-    return new Audit(flow.name, flow.label, flow.description, trialCount, violationCount, errors);
+    requestExecutor.shutdown();
+    return new Audit(
+        flow.name,
+        flow.label,
+        flow.description,
+        !flow.jobs.isEmpty(),
+        trialCount,
+        violationCount,
+        errors);
   }
 }

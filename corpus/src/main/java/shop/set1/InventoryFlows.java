@@ -1,7 +1,9 @@
-package shop;
+package shop.set1;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import shop.Catalog;
+import shop.Service;
 
 /** Correct stock keeping, reservations and locking. */
 final class InventoryFlows {

@@ -1,7 +1,7 @@
 package shop;
 
 /** The shop's processes. */
-enum Service {
+public enum Service {
   STOREFRONT,
   ORDERS,
   INVENTORY,

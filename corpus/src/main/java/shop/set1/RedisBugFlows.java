@@ -1,9 +1,13 @@
-package shop;
+package shop.set1;
 
 import com.google.gson.JsonObject;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.UUID;
+import shop.Catalog;
+import shop.Context;
+import shop.Http;
+import shop.Service;
 
 /** Bugs on Redis keys. Every serial order of the requests satisfies the invariant. */
 final class RedisBugFlows {

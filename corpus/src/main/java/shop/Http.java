@@ -14,14 +14,14 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 
 /** JSON over HTTP on the loopback interface. */
-final class Http {
-  static final Gson JSON = new Gson();
+public final class Http {
+  public static final Gson JSON = new Gson();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private Http() {}
 
-  static HttpResponse<String> sendRequest(
+  public static HttpResponse<String> sendRequest(
       String method, int port, String path, Object body, String idempotencyKey)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =

@@ -1,4 +1,4 @@
-package shop;
+package shop.set1;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
+import shop.Catalog;
 
 /** Correct sessions, limiters, carts and profiles. */
 final class AccountFlows {

@@ -1,28 +1,30 @@
 package shop;
 
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** One feature: its tables, endpoints, jobs, traffic script and audited invariant. */
-final class Flow {
-  enum Label {
+public final class Flow {
+  public enum Label {
     CORRECT,
     ACCEPTED,
     BUG
   }
 
-  interface Handler {
+  public interface Handler {
     Object handle(Context context) throws Exception;
   }
 
-  interface Action {
+  public interface Action {
     void run(Context context) throws Exception;
   }
 
-  interface Invariant {
+  public interface Invariant {
     boolean holds(Trial trial) throws Exception;
   }
 
@@ -31,7 +33,7 @@ final class Flow {
   record Job(Service service, Action action) {}
 
   final String group;
-  final String name;
+  public final String name;
   final Label label;
   final String description;
   final List<String> tables = new ArrayList<>();
@@ -54,19 +56,77 @@ final class Flow {
   }
 
   /** Selects the service of the endpoints and jobs that follow. */
-  Flow inService(Service next) {
+  public Flow inService(Service next) {
     service = next;
     return this;
   }
 
   /** Adds a table with one row per entity. */
-  Flow addTable(String suffix, String columns) {
+  public Flow addTable(String suffix, String columns) {
     return addDefinition(suffix, "id bigint primary key, " + columns);
   }
 
   /** Adds a table with any number of rows per entity. */
-  Flow addChildTable(String suffix, String columns) {
+  public Flow addChildTable(String suffix, String columns) {
     return addDefinition(suffix, "id bigserial primary key, parent_id bigint not null, " + columns);
+  }
+
+  /**
+   * Adds a child table with UUID keys and {@code extraDefinitions}, and a reader named {@code
+   * suffix} that lists its rows.
+   */
+  public Flow addRecordTable(String suffix, String... extraDefinitions) {
+    List<String> definitions =
+        new ArrayList<>(
+            List.of(
+                "id uuid primary key default gen_random_uuid()",
+                "parent_id bigint not null",
+                "actor text",
+                "kind text",
+                "amount bigint",
+                "created_at timestamptz default now()"));
+    definitions.addAll(List.of(extraDefinitions));
+    return addDefinition(suffix, String.join(", ", definitions))
+        .showQuery(
+            suffix, "select * from @" + suffix + " where parent_id = :id order by created_at");
+  }
+
+  /**
+   * Seeds a table that has an {@code updated_at} column, and adds a reader named {@code suffix}.
+   */
+  public Flow addEntity(String suffix, String columns) {
+    return seedTable(suffix, columns + ", updated_at timestamptz default now()")
+        .onGet(suffix, c -> Reply.ok(c.selectRow(suffix)));
+  }
+
+  /** Adds a create endpoint that stores a JSON document, and a reader named {@code part}. */
+  public Flow addDocument(String part, Object... fields) {
+    return onPost(
+            "create", c -> Reply.created(c.saveDocument(part, Document.of(fields).set("id", c.id))))
+        .showDocument(part);
+  }
+
+  public Flow showDocument(String part) {
+    return onGet(part, c -> Reply.ok(c.loadDocument(part)));
+  }
+
+  public Flow showQuery(String operation, String sql) {
+    return onGet(operation, c -> Reply.page(c.queryDocuments(sql)));
+  }
+
+  public Flow onTransaction(String operation, Handler handler) {
+    return onTransaction(operation, Connection.TRANSACTION_READ_COMMITTED, handler);
+  }
+
+  /** Adds a POST endpoint that runs {@code handler} in a transaction at {@code isolation}. */
+  public Flow onTransaction(String operation, int isolation, Handler handler) {
+    return onPost(
+        operation,
+        c -> {
+          var result = new AtomicReference<Object>();
+          c.runTransaction(isolation, () -> result.set(handler.handle(c)));
+          return result.get();
+        });
   }
 
   private Flow addDefinition(String suffix, String columns) {
@@ -75,13 +135,13 @@ final class Flow {
   }
 
   /** Adds a POST endpoint that responds with the result of {@code handler}. */
-  Flow onPost(String operation, Handler handler) {
+  public Flow onPost(String operation, Handler handler) {
     endpoints.put(operation, new Endpoint(service, "POST", handler));
     return this;
   }
 
   /** Adds a POST endpoint that responds with a constant acknowledgement. */
-  Flow onCommand(String operation, Action action) {
+  public Flow onCommand(String operation, Action action) {
     return onPost(
         operation,
         c -> {
@@ -91,7 +151,7 @@ final class Flow {
   }
 
   /** Adds a POST endpoint that executes {@code statements} atomically. */
-  Flow onSql(String operation, String... statements) {
+  public Flow onSql(String operation, String... statements) {
     return onCommand(
         operation,
         c -> {
@@ -108,16 +168,16 @@ final class Flow {
         });
   }
 
-  Flow onGet(String operation, Handler handler) {
+  public Flow onGet(String operation, Handler handler) {
     endpoints.put(operation, new Endpoint(service, "GET", handler));
     return this;
   }
 
-  Flow showRows(String sql) {
+  public Flow showRows(String sql) {
     return onGet("page", c -> c.queryRows(sql));
   }
 
-  Flow showKeys(String... parts) {
+  public Flow showKeys(String... parts) {
     return onGet(
         "view",
         c -> {
@@ -129,27 +189,39 @@ final class Flow {
         });
   }
 
-  Flow showHash(String part) {
+  public Flow showHash(String part) {
     return onGet("details", c -> new TreeMap<>(c.redis.hgetAll(c.toKey(part))));
   }
 
-  Flow seedKey(String part, Object value) {
+  public Flow seedKey(String part, Object value) {
     return onCommand("create", c -> c.setValue(part, value));
   }
 
   /** Adds a table, and a create endpoint that inserts a row of default values. */
-  Flow seedTable(String suffix, String columns) {
+  public Flow seedTable(String suffix, String columns) {
     return addTable(suffix, columns)
         .onSql("create", "insert into @" + suffix + " (id) values (:id)");
   }
 
-  Flow addJob(Action action) {
+  public Flow addJob(Action action) {
     jobs.add(new Job(service, action));
     return this;
   }
 
+  /**
+   * Adds a job that runs {@code action} for each entity in the {@code id} column of {@code sql}.
+   */
+  public Flow addBatchJob(String sql, Action action) {
+    return addJob(
+        c -> {
+          for (Document row : c.queryDocuments(sql)) {
+            action.run(new Context(this, new Context.Input(row.getLong("id"), c.user, 0)));
+          }
+        });
+  }
+
   /** Adds a job that runs {@code action} for each message of the flow's Redis queue. */
-  Flow addConsumer(Action action) {
+  public Flow addConsumer(Action action) {
     return addJob(
         c -> {
           String message;
@@ -164,7 +236,7 @@ final class Flow {
    * concurrent requests. A request is {@code operation[:amount][+delayMillis]}, and its index in
    * the stage selects the user.
    */
-  void verifyWith(String script, Invariant invariant) {
+  public void verifyWith(String script, Invariant invariant) {
     this.script = script;
     this.invariant = invariant;
   }

@@ -1,4 +1,6 @@
-package shop;
+package shop.set1;
+
+import shop.Catalog;
 
 /** Small races that their owners accept. The audit may observe violations. */
 final class AcceptedFlows {

@@ -1,2 +1,0 @@
-/** Labelled shop flows, the four services that run them, and their traffic driver and audit. */
-package shop;

@@ -1,0 +1,2 @@
+/** Set 1: scalar values, numeric ids and minimal responses. */
+package shop.set1;
