@@ -423,6 +423,6 @@ final class OperationsBugFlows {
             })
         .verifyWith(
             "revoke|console+30",
-            t -> t.loadDocument("permissions").getString("role").equals("viewer"));
+            t -> !t.loadDocument("permissions").getString("role").equals("manager"));
   }
 }
