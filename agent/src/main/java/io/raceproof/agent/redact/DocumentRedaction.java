@@ -23,6 +23,8 @@ final class DocumentRedaction implements DocumentVisitor {
   private Container container = new Container(null);
   private boolean malformed;
   private boolean inClaims;
+  private @Nullable CleanRanges cleanContainers;
+  private SecretFilter initialFilter = SecretFilter.EMPTY;
 
   /** An open container. Its instance is reused for its next sibling. */
   private static final class Container {
@@ -43,6 +45,13 @@ final class DocumentRedaction implements DocumentVisitor {
     this.names = names;
     this.credentials = credentials;
     this.login = login;
+  }
+
+  /** Skips the JSON containers in {@code containers}, and adds to them. */
+  void setCleanContainers(CleanRanges containers) {
+    // A configured name may span a container's name and its fields.
+    cleanContainers = names.hasConfiguredNames() ? null : containers;
+    initialFilter = credentials.getFilter();
   }
 
   /** Redacts a value of any format, whose name has {@code sensitivity}. */
@@ -144,6 +153,30 @@ final class DocumentRedaction implements DocumentVisitor {
     container.own = sensitivity;
     container.current = sensitivity;
     container.currentName = null;
+  }
+
+  @Override
+  public int skipContainer(byte[] text, int start, int end) {
+    if (cleanContainers == null || !isNeutralContext(container.current)) {
+      return 0;
+    }
+    int length = cleanContainers.matchRange(text, start, end, 1, credentials.getFilter());
+    if (length > 0) {
+      container.current = container.own;
+    }
+    return length;
+  }
+
+  @Override
+  public void markUnchangedContainer(byte[] text, int start, int end) {
+    if (cleanContainers != null && isNeutralContext(container.own)) {
+      cleanContainers.addRange(text, start, end, initialFilter);
+    }
+  }
+
+  /** Whether a container's redaction depends only on its bytes and the entry's secrets. */
+  private boolean isNeutralContext(Sensitivity sensitivity) {
+    return sensitivity == Sensitivity.NONE && budget.isInOutermostDocument();
   }
 
   @Override

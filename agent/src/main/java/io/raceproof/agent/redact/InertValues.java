@@ -10,6 +10,9 @@ final class InertValues {
   /** Every numeric shape but a British insurance number has this many digits. */
   private static final int MIN_NUMBER_DIGIT_COUNT = 9;
 
+  /** A provider's key in lower case has at least this length. */
+  private static final int MIN_KEY_LENGTH = 20;
+
   private static final int DIGIT = 1;
   private static final int CAPITAL = DIGIT << 1;
   private static final int NON_HEXADECIMAL = 4;
@@ -45,17 +48,21 @@ final class InertValues {
       seenClasses |= classes;
       digitCount += classes & DIGIT;
     }
-    if ((seenClasses & NON_HEXADECIMAL) == 0) {
-      // Only a card number or an IBAN can consist of lower-case hexadecimal digits.
-      return (digitCount < CardNumbers.MIN_DIGIT_COUNT || !hasLongNumber(text, start, end))
-          && (Shapes.matchIban(text, start, end) < 0 || digitCount < MIN_NUMBER_DIGIT_COUNT);
-    } else if (digitCount >= MIN_NUMBER_DIGIT_COUNT) {
-      return Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end);
+    if (digitCount >= MIN_NUMBER_DIGIT_COUNT) {
+      return (seenClasses & NON_HEXADECIMAL) == 0
+          ? isHexadecimalId(text, start, end, digitCount)
+          : (Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end));
     } else if ((capitalAfterDigit & DIGIT) != 0
         && digitCount >= TextRedaction.MIN_SHAPE_DIGIT_COUNT) {
       return false;
     }
     return end - start < TextRedaction.MIN_BASE64_LENGTH || !hasLongWord(text, start, end);
+  }
+
+  /** Only a card number or an IBAN can consist of lower-case hexadecimal digits. */
+  private static boolean isHexadecimalId(byte[] text, int start, int end, int digitCount) {
+    return (digitCount < CardNumbers.MIN_DIGIT_COUNT || !hasLongNumber(text, start, end))
+        && Shapes.matchIban(text, start, end) < 0;
   }
 
   private static boolean hasLongNumber(byte[] text, int start, int end) {
@@ -66,10 +73,10 @@ final class InertValues {
     return runLength == CardNumbers.MIN_DIGIT_COUNT;
   }
 
-  /** Whether a word may be a key, a bearer token, or Base64, which has capital letters. */
+  /** Whether a word may be a key, a token after "Bearer ", or Base64, which has capital letters. */
   private static boolean hasLongWord(byte[] text, int start, int end) {
     int wordStart = start;
-    int maxLength = Sensitivity.MIN_TOKEN_LENGTH;
+    int maxLength = MIN_KEY_LENGTH;
     for (int index = start; index < end; index++) {
       maxLength = Ascii.isUpperCase(text[index]) ? TextRedaction.MIN_BASE64_LENGTH : maxLength;
       if (text[index] == ' ') {

@@ -8,11 +8,9 @@ import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.SpringSessions;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +32,8 @@ public final class Redactor {
   private final EntryCredentials credentials;
   private final boolean login;
   private final boolean forEntry;
-  private volatile @Nullable CleanValue latestClean;
-
-  /**
-   * A value that held no secret while the entry's credentials had the size {@code credentialBytes}.
-   */
-  private record CleanValue(WeakReference<byte[]> content, long credentialBytes) {}
+  private final CleanRanges cleanValues = new CleanRanges();
+  private final CleanRanges cleanContainers = new CleanRanges();
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
     tokenizer = key == null ? null : new Tokenizer(key);
@@ -108,25 +102,24 @@ public final class Redactor {
       System.arraycopy(token, 0, key, sessionIdIndex, token.length);
       return key;
     }
-    return value.length < MIN_REMEMBERED_LENGTH || !forEntry
+    return tokenizer == null || value.length < MIN_REMEMBERED_LENGTH || !forEntry
         ? redactBytes(Sensitivity.NONE, value)
-        : redactUnlessRepeated(value);
+        : redactUnlessRepeated(tokenizer, value);
   }
 
-  /** An entry often stores, forwards and returns the same document. */
-  private byte[] redactUnlessRepeated(byte[] value) {
-    CleanValue clean = latestClean;
-    long credentialBytes = credentials.estimateBytes();
-    if (clean != null
-        && clean.credentialBytes == credentialBytes
-        && Arrays.equals(clean.content.get(), value)) {
+  private byte[] redactUnlessRepeated(Tokenizer tokenizer, byte[] value) {
+    SecretFilter filter = credentials.getFilter();
+    if (cleanValues.matchRange(value, 0, value.length, value.length, filter) > 0) {
       return value;
     }
-    byte[] redacted = redactBytes(Sensitivity.NONE, value);
-    if (redacted == value) {
-      latestClean = new CleanValue(new WeakReference<>(value), credentialBytes);
+    DocumentRedaction redaction = startRedaction(tokenizer);
+    redaction.setCleanContainers(cleanContainers);
+    byte[] redacted = redaction.redactRange(Sensitivity.NONE, value, 0, value.length);
+    if (redacted != null) {
+      return redacted;
     }
-    return redacted;
+    cleanValues.addRange(value, 0, value.length, filter);
+    return value;
   }
 
   /** As {@link #redactValue}, for the value of the hash field or column {@code name}. */

@@ -28,13 +28,11 @@ final class TextRedaction {
   static final int MIN_BASE64_LENGTH = 12;
 
   private static final int SHAPE_START = 1;
-  private static final int NAME_SEPARATOR = 2;
-  private static final int COMPONENT_DELIMITER = 4;
+  private static final int COMPONENT_DELIMITER = 2;
   private static final byte[] CLASSES =
       ByteTable.createTable(
           character ->
               (Ascii.isAlphanumeric(character) || "+(%".indexOf(character) >= 0 ? SHAPE_START : 0)
-                  | (NamedValue.isSeparator(character) ? NAME_SEPARATOR : 0)
                   | ("/?&=;#,:\"'<> \t\r\n".indexOf(character) >= 0 ? COMPONENT_DELIMITER : 0));
 
   /** The prefixes by which providers mark their secret keys. */
@@ -81,6 +79,7 @@ final class TextRedaction {
   private int componentEnd;
   private int base64End;
   private int valueEnd;
+  private @Nullable BinaryScanner binaryScanner;
 
   TextRedaction(DocumentRedaction document, byte[] text, int start, int end) {
     this.document = document;
@@ -134,14 +133,11 @@ final class TextRedaction {
 
   /** Returns the first index from {@code from} on at which a rule may match. */
   private int skipBinary(int from) {
-    int limit = findAtSign(from) == end ? end - 2 : atIndex - MAX_LOCAL_PART_LENGTH;
-    int index = from;
-    for (; index < limit; index++) {
-      int unprintable = ((text[index + 1] - ' ') | (text[index + 2] - ' ')) >> 31;
-      if ((CLASSES[text[index] & 0xff] & (NAME_SEPARATOR | (SHAPE_START & ~unprintable))) != 0) {
-        break;
-      }
+    if (binaryScanner == null) {
+      binaryScanner = new BinaryScanner(text, end);
     }
+    int limit = findAtSign(from) == end ? end : atIndex - MAX_LOCAL_PART_LENGTH;
+    int index = binaryScanner.skipShortRuns(from, limit);
     return document.credentials.getFilter().findCandidate(text, from, index, end);
   }
 
@@ -307,13 +303,17 @@ final class TextRedaction {
         && replaceShape(secretStart, secretEnd);
   }
 
+  static boolean isComponentDelimiter(byte character) {
+    return (CLASSES[character & 0xff] & COMPONENT_DELIMITER) != 0;
+  }
+
   /** Redacts a URL component with percent escapes in its decoded form. */
   private boolean replaceEscapedComponent(int index) {
     if (index < componentEnd) {
       return false;
     }
     componentEnd = index;
-    while (componentEnd < end && (CLASSES[text[componentEnd] & 0xff] & COMPONENT_DELIMITER) == 0) {
+    while (componentEnd < end && !isComponentDelimiter(text[componentEnd])) {
       componentEnd++;
     }
     if (!PercentEncoding.hasEscape(text, index, componentEnd)) {

@@ -19,14 +19,15 @@ import java.util.zip.CRC32;
  * seeds, and two builds that redact equally print equal lines.
  */
 public final class RedactionDigest {
-  private static final Redactor REDACTOR =
-      new Redactor("key".getBytes(ISO_8859_1), List.of("member[nick]"));
+  private static final byte[] KEY = "key".getBytes(ISO_8859_1);
+  private static final List<Redactor> REDACTORS =
+      List.of(new Redactor(KEY, List.of()), new Redactor(KEY, List.of("member[nick]")));
   private static final String[] NAMES =
       ("id,sku,note,title,name,value,password,pin,token,phone,card,first_name,session,invite,member,"
-              + "nick,total,,x,customer_password_of_account,customer_quantity_of_account,unit_price")
+              + "nick,pw,total,,x,customer_password_of_account,customer_quantity_of_account,unit_price")
           .split(",", -1);
   private static final String[] SAMPLES =
-      ("4111111111111111|4111 1111 1111 1111|3782-822463-10005|ann@example.com|noreply@shop.io|"
+      ("4111111111111111|4111 1111 1111 1111|3782-822463-10005|4111\t1111\t1111\t1111|ann@example.com|noreply@shop.io|"
               + "+44 20 7946 0958|(415) 555-0132|415.555.0132|078-05-1120|756.1234.5678.97|AB123456C|"
               + "AB 12 34 56 C|DE89370400440532013000|be68539007547034|GB82 WEST 1234 5698 7654 32|"
               + "Bearer abcdefgh12345678|whsec_abcdefgh12345678|2027-01-08T05:30:02.314Z|2027-01-08|"
@@ -63,7 +64,10 @@ public final class RedactionDigest {
   }
 
   private void redactRequest(CRC32 digest) {
-    Redactor redactor = REDACTOR.createForRequest("POST", random.nextBoolean() ? "/" : "/login");
+    Redactor redactor =
+        REDACTORS
+            .get(random.nextInt(REDACTORS.size()))
+            .createForRequest("POST", random.nextBoolean() ? "/" : "/login");
     String cookie = "session=" + createScalar();
     String redactedCookie = redactor.redactHeader("cookie", cookie);
     redactor.getCredentials().addHeader(cookie, redactedCookie, Source.REQUEST_HEADER);
@@ -73,6 +77,19 @@ public final class RedactionDigest {
       digest.update(redactor.redactValue(value));
       digest.update(redactor.getCredentials().replaceOccurrences(value));
       digest.update(redactor.redactHeader("accept", createScalar()).getBytes(ISO_8859_1));
+    }
+    // One container recurs under other names, while the entry learns more secrets.
+    String container =
+        "[{%s},%s0]".formatted(createJsonField(createScalar()), "1,".repeat(random.nextInt(99)));
+    for (int count = 0; count < 4; count++) {
+      String document =
+          "{%s,\"%s\":%s,%s}"
+              .formatted(
+                  createJsonField(createScalar()),
+                  selectOne(NAMES),
+                  container,
+                  createJsonField(createScalar()));
+      digest.update(redactor.redactValue(document.getBytes(ISO_8859_1)));
     }
   }
 

@@ -26,6 +26,20 @@ public interface DocumentVisitor {
 
   void endContainer();
 
+  /**
+   * Precedes a JSON container at {@code start} of a document that ends at {@code end}. Returns the
+   * container's length to omit its visit, or 0.
+   */
+  default int skipContainer(byte[] text, int start, int end) {
+    return 0;
+  }
+
+  /**
+   * Precedes the {@link #endContainer} of the innermost JSON container that spans more than half of
+   * its document, if nothing in it was replaced.
+   */
+  default void markUnchangedContainer(byte[] text, int start, int end) {}
+
   byte @Nullable [] visitName(byte[] text, int start, int end);
 
   byte @Nullable [] visitValue(ValueType type, byte[] text, int start, int end);

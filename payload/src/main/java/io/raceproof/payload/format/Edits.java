@@ -29,6 +29,10 @@ public final class Edits {
     }
   }
 
+  boolean hasReplacementAfter(int index) {
+    return copiedEnd > index;
+  }
+
   /** Returns the edited text, or null if nothing was replaced. Call it once. */
   public byte @Nullable [] buildResult() {
     if (output == null) {

@@ -17,13 +17,16 @@ final class JsonFormat {
 
   private final byte[] text;
   private final int end;
+  private final int halfLength;
   private final DocumentVisitor visitor;
   private final Edits edits;
   private int index;
+  private boolean mainContainerSeen;
 
   JsonFormat(byte[] text, int start, int end, DocumentVisitor visitor) {
     this.text = text;
     this.end = end;
+    halfLength = (end - start) / 2;
     this.visitor = visitor;
     edits = new Edits(text, start, end);
     index = Format.skipPreamble(text, start, end);
@@ -66,6 +69,12 @@ final class JsonFormat {
   }
 
   private boolean parseContainer(char terminator, int depth) {
+    int start = index;
+    index += visitor.skipContainer(text, start, end);
+    if (index > start) {
+      mainContainerSeen |= index - start > halfLength;
+      return true;
+    }
     index++;
     boolean named = terminator == '}';
     if (named) {
@@ -83,6 +92,12 @@ final class JsonFormat {
     }
     if (!consumeToken(terminator)) {
       return false;
+    }
+    if (index - start > halfLength && !mainContainerSeen) {
+      mainContainerSeen = true;
+      if (!edits.hasReplacementAfter(start)) {
+        visitor.markUnchangedContainer(text, start, index);
+      }
     }
     visitor.endContainer();
     return true;

@@ -29,6 +29,10 @@ public final class NestingBudget {
     return true;
   }
 
+  public boolean isInOutermostDocument() {
+    return nesting == 1;
+  }
+
   public void exitDocument() {
     reservedBytes = 0;
     nesting--;

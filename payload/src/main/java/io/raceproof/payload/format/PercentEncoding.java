@@ -34,12 +34,16 @@ public final class PercentEncoding {
   }
 
   public static boolean hasEscape(byte[] text, int start, int end) {
-    for (int index = start; index < end; index++) {
-      if (isEscape(text, index, end)) {
-        return true;
-      }
-    }
-    return false;
+    return findEscape(text, start, end) < end;
+  }
+
+  /** Returns the index of the first escape in the range, or {@code end}. */
+  public static int findEscape(byte[] text, int start, int end) {
+    int index = start - 1;
+    do {
+      index = Ascii.findText(text, index + 1, end, "%");
+    } while (index < end && !isEscape(text, index, end));
+    return index;
   }
 
   /** Encodes {@code content}, keeping the spelling of each byte that {@code original} shares. */
