@@ -21,8 +21,6 @@ public final class HeaderCapture {
   /** Names alternate with their values. */
   private String[] fields = NO_FIELDS;
 
-  private @Nullable Map<String, List<String>> wrapped;
-
   private int fieldCount;
   private int sizeBytes;
   private @Nullable String context;
@@ -62,24 +60,6 @@ public final class HeaderCapture {
       }
     }
     return true;
-  }
-
-  /** Avoids a copy. The keys of {@code headers} must ignore case, and it must not change later. */
-  public static HeaderCapture wrap(Map<String, List<String>> headers) {
-    HeaderCapture capture = new HeaderCapture();
-    capture.wrapped = headers;
-    for (List<String> values : headers.values()) {
-      for (int index = 0; index < values.size(); index++) {
-        capture.sizeBytes +=
-            BYTES_PER_HEADER + Objects.requireNonNullElse(values.get(index), "").length();
-      }
-    }
-    return capture;
-  }
-
-  private static @Nullable String findValue(Map<String, List<String>> headers, String name) {
-    List<String> values = headers.get(name);
-    return values == null || values.isEmpty() ? null : values.get(0);
   }
 
   public static HeaderCapture of(Map<String, List<String>> headers) {
@@ -123,17 +103,6 @@ public final class HeaderCapture {
         recorded.add(new HttpHeader(name, fields[index + 1]));
       }
     }
-    if (wrapped != null) {
-      wrapped.forEach(
-          (rawName, values) -> {
-            String name = HeaderName.of(rawName).lowerCase();
-            for (int index = 0, count = isRecorded(name) ? values.size() : 0;
-                index < count;
-                index++) {
-              recorded.add(new HttpHeader(name, Objects.requireNonNullElse(values.get(index), "")));
-            }
-          });
-    }
     return recorded;
   }
 
@@ -162,27 +131,25 @@ public final class HeaderCapture {
   }
 
   @Nullable String getContext() {
-    return wrapped == null ? context : findValue(wrapped, CausalContext.HEADER_NAME);
+    return context;
   }
 
   /** Returns -1 if no length is declared. */
   long getContentLength() {
-    return wrapped == null ? contentLength : parseLength(findValue(wrapped, "content-length"));
+    return contentLength;
   }
 
   boolean isChunked() {
-    return wrapped == null ? chunked : wrapped.containsKey("transfer-encoding");
+    return chunked;
   }
 
   boolean areBodiesAtCaller() {
-    return wrapped == null
-        ? bodiesAtCaller
-        : wrapped.containsKey(ServerExchange.BODIES_HEADER_NAME);
+    return bodiesAtCaller;
   }
 
-  private static long parseLength(@Nullable String value) {
+  private static long parseLength(String value) {
     try {
-      return value == null ? -1 : Long.parseLong(value.strip());
+      return Long.parseLong(value.strip());
     } catch (NumberFormatException malformed) {
       return -1;
     }

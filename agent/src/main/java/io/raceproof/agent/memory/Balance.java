@@ -1,12 +1,18 @@
 package io.raceproof.agent.memory;
 
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of one account, which return to the budget if the account is collected. Thread-safe.
  */
 final class Balance extends WeakReference<MemoryAccount> {
   private static final long LARGE_BYTES = 64 << 10;
+  private static final AtomicInteger NEXT_HASH = new AtomicInteger();
+
+  /** The identity hash of a locked object would inflate its monitor, which allocates natively. */
+  private final int hash = NEXT_HASH.getAndIncrement();
 
   private long totalBytes;
 
@@ -58,6 +64,16 @@ final class Balance extends WeakReference<MemoryAccount> {
       exemptBytes = 0;
     }
     collectionSeen = exemptBytes > 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
   }
 
   private void setTotal(long bytes) {

@@ -18,7 +18,7 @@ record CapturingHandler<T>(BodyHandler<T> handler, ClientExchange exchange)
   @Override
   public BodySubscriber<T> apply(HttpResponse.ResponseInfo response) {
     return switch (exchange.receiveResponse(
-        response.statusCode(), HeaderCapture.wrap(response.headers().map()))) {
+        response.statusCode(), HeaderCapture.of(response.headers().map()))) {
       case NONE -> handler.apply(response);
       case CAPTURE_BODY -> new CapturingSubscriber<>(handler.apply(response), exchange);
       case THROW_TIMEOUT -> new TimeoutSubscriber<>();

@@ -29,8 +29,7 @@ final class TracedRequest extends HttpRequest {
     Map<String, List<String>> fields = original.headers().map();
     exchange =
         new ClientExchange(
-            call,
-            RequestHead.forCall(original.method(), original.uri(), HeaderCapture.wrap(fields)));
+            call, RequestHead.forCall(original.method(), original.uri(), HeaderCapture.of(fields)));
     exchange
         .getRequestBody()
         .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));

@@ -48,7 +48,7 @@ final class HttpServerAdvice {
                 ":" + http.getLocalAddress().getPort(),
                 http.getRequestMethod(),
                 RequestHead.formatUri(uri.getRawPath(), uri.getRawQuery()),
-                HeaderCapture.wrap(http.getRequestHeaders())));
+                HeaderCapture.of(http.getRequestHeaders())));
     return new Handling(
         ObservedExchange.observeStreams(exchange, http.getRequestBody(), http.getResponseBody()),
         Tracer.activate(exchange.getTask()));
@@ -90,7 +90,7 @@ final class HttpServerAdvice {
     if (observed != null) {
       // A length of 0 selects chunked encoding, and -1 no body.
       observed.exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
-      observed.exchange.respond(status, HeaderCapture.wrap(headers), headers::set);
+      observed.exchange.respond(status, HeaderCapture.of(headers), headers::set);
     }
   }
 
