@@ -177,16 +177,14 @@ record SurplusWrites(DoubleWins win) {
         && !comparison.getSuspect().repeatsIdempotencyKey();
   }
 
-  private static Set<String> collectGeneratedIds(Observation run, Cell cell) {
-    Set<String> ids =
-        Tokens.collectWords(
-            run.streamEntries(cell)
-                .map(
-                    entry ->
-                        entry.key().key()
-                            + (cell.element() == null
-                                ? ""
-                                : " " + DisplayText.describeValue(entry.value()))));
+  private Set<String> collectGeneratedIds(Observation run, Cell cell) {
+    Set<String> ids = Tokens.collectWords(run.streamEntries(cell).flatMap(entry -> Stream.concat(Stream.of(entry.key().key()), Leaf.listAll(entry.value()).stream().map(Leaf::field))));
+    // An element has no name, so its id is any generated value in it that does not follow the clock.
+    Function<Observation, Set<String>> elementWords = source -> Tokens.collectWords(source.streamEntries(cell).flatMap(entry -> Leaf.listAll(entry.value()).stream()).filter(Leaf::element).map(Leaf::value));
+    if (cell.element() != null && cell.element().contains(Tokens.NOISE) && !elementWords.apply(run).isEmpty()) {
+      win.comparison().getObserver().observeRaw(run.toExperiment().withPerturbation(Perturbation.CLOCKS))
+        .ifPresent(later -> elementWords.apply(run).stream().filter(elementWords.apply(later)::contains).forEach(ids::add));
+    }
     run.streamCells()
         .filter(other -> other.getKey().equals(cell.getKey()))
         .forEach(other -> ids.removeAll(run.collectWords(other)));

@@ -21,7 +21,8 @@ public final class Tokens {
   /** Stands for text that changes when a run is repeated. */
   public static final String NOISE = "<generated>";
 
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
+  /** A time is one word, because a repetition changes only its last digits. */
+private static final Pattern WORD = Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d:\\d\\d(?:\\.\\d+)?Z?(?![\\d:])|[\\p{L}\\p{N}]+");
   private static final Pattern TOKEN = Pattern.compile(WORD.pattern() + "|.", Pattern.DOTALL);
   private static final Pattern ADJACENT_NOISE =
       Pattern.compile(NOISE + "(?:[-:.+/_]?" + NOISE + ")++");
