@@ -1,6 +1,6 @@
 # Blind set 1: first score
 
-`corpus/set1` was written without sight of the detector, its tests or its rules. It has 100 correct flows, 30 bugs and 6 accepted
+`corpus` was written without sight of the detector, its tests or its rules. It has 100 correct flows, 30 bugs and 6 accepted
 races, all model-labelled. Only the gateway's endpoints are declared.
 
 The audit passed on its first run without Raceproof, and again in the scored run: every bug did harm and no correct flow did. No

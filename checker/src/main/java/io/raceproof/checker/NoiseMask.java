@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
  * the same words at that location; otherwise only its presence is. Immutable.
  */
 final class NoiseMask {
-  private static final Pattern WORD = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]+Z?|[\\p{L}\\p{N}-]+");
+  private static final Pattern WORD =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ][\\d:.]+Z?|[\\p{L}\\p{N}-]+");
   private static final String PLACEHOLDER = "\0";
 
   private final Projection projection;

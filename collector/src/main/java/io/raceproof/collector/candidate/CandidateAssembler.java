@@ -2,7 +2,6 @@ package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.lookup.LookupClient;
-import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
@@ -98,13 +97,12 @@ final class CandidateAssembler {
         keys,
         result -> {
           job.assembly.addResult(result);
-          handleResult(job, view, Stream.concat(searched.stream(), keys.stream()).toList(), result);
+          handleResult(job, view, Stream.concat(searched.stream(), keys.stream()).toList());
         },
         () -> job.busy = false);
   }
 
-  private void handleResult(
-      Job job, WindowView view, List<LookupKey> searched, LookupResult result) {
+  private void handleResult(Job job, WindowView view, List<LookupKey> searched) {
     job.earliestMicros = job.assembly.getEarliestMicros();
     if (!job.assembly.listUncoveredKeys(searched).isEmpty()) {
       startLookup(job, view, searched);

@@ -122,7 +122,8 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                   cell ->
                       !comparison.getSuspect().agreesOn(cell, refusal.before())
                           && comparison.getSuspect().agreesOn(cell, replacing)
-                          && (haveSameEndpoint() || !replacing.agreesOn(cell, comparison.getSeed())))
+                          && (haveSameEndpoint()
+                              || !replacing.agreesOn(cell, comparison.getSeed())))
               .toList();
       if (refusals.size() == comparison.listFullRuns().size()
           && refusal.isAnswered()

@@ -128,12 +128,45 @@ public record LostWrites(Comparison comparison) {
                     + ending));
       }
       // A write may return what the actor then copies, as a statement that returns its row does.
-Optional<Edge> copied = overwrite.filter(unused -> edges.isEmpty()).flatMap(late -> suspect.streamAccesses(late.getActor()).filter(source -> source.isWrite() && !source.isAddition() && !source.getKey().equals(late.getKey()))
-  .flatMap(source -> suspect.streamAccesses(victim).filter(write -> write.isWrite() && write.getKey().equals(source.getKey()) && write.index() > source.index()).map(write -> new Edge(source, write, late.index()))).findFirst());
-if (copied.isPresent() && comparison.areAllUnaware() && lost.stream().anyMatch(cell -> !comparison.findEvidence(cell::equals).isEmpty())) {
-  return Optional.of(new Violation(Violation.Kind.DUAL_WRITE, lost, List.of(copied.get()), "Two requests write " + copied.get().source().getKey().key() + " and " + any.getKey().key() + " in opposite orders, so " + ending));
-}
-boolean dropped =
+      Optional<Edge> copied =
+          overwrite
+              .filter(unused -> edges.isEmpty())
+              .flatMap(
+                  late ->
+                      suspect
+                          .streamAccesses(late.getActor())
+                          .filter(
+                              source ->
+                                  source.isWrite()
+                                      && !source.isAddition()
+                                      && !source.getKey().equals(late.getKey()))
+                          .flatMap(
+                              source ->
+                                  suspect
+                                      .streamAccesses(victim)
+                                      .filter(
+                                          write ->
+                                              write.isWrite()
+                                                  && write.getKey().equals(source.getKey())
+                                                  && write.index() > source.index())
+                                      .map(write -> new Edge(source, write, late.index())))
+                          .findFirst());
+      if (copied.isPresent()
+          && comparison.areAllUnaware()
+          && lost.stream().anyMatch(cell -> !comparison.findEvidence(cell::equals).isEmpty())) {
+        return Optional.of(
+            new Violation(
+                Violation.Kind.DUAL_WRITE,
+                lost,
+                List.of(copied.get()),
+                "Two requests write "
+                    + copied.get().source().getKey().key()
+                    + " and "
+                    + any.getKey().key()
+                    + " in opposite orders, so "
+                    + ending));
+      }
+      boolean dropped =
           own.filter(StepAccess::isWrite).isEmpty()
               && comparison.getSoloRun(victim).isWrittenBy(any, victim)
               && attempts.stream().anyMatch(StepAccess::isWrite);

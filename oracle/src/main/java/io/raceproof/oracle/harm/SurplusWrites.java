@@ -8,12 +8,13 @@ import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
+import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.Tokens;
-import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.StoreState;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -178,12 +179,35 @@ record SurplusWrites(DoubleWins win) {
   }
 
   private Set<String> collectGeneratedIds(Observation run, Cell cell) {
-    Set<String> ids = Tokens.collectWords(run.streamEntries(cell).flatMap(entry -> Stream.concat(Stream.of(entry.key().key()), Leaf.listAll(entry.value()).stream().map(Leaf::field))));
-    // An element has no name, so its id is any generated value in it that does not follow the clock.
-    Function<Observation, Set<String>> elementWords = source -> Tokens.collectWords(source.streamEntries(cell).flatMap(entry -> Leaf.listAll(entry.value()).stream()).filter(Leaf::element).map(Leaf::value));
-    if (cell.element() != null && cell.element().contains(Tokens.NOISE) && !elementWords.apply(run).isEmpty()) {
-      win.comparison().getObserver().observeRaw(run.toExperiment().withPerturbation(Perturbation.CLOCKS))
-        .ifPresent(later -> elementWords.apply(run).stream().filter(elementWords.apply(later)::contains).forEach(ids::add));
+    Set<String> ids =
+        Tokens.collectWords(
+            run.streamEntries(cell)
+                .flatMap(
+                    entry ->
+                        Stream.concat(
+                            Stream.of(entry.key().key()),
+                            Leaf.listAll(entry.value()).stream().map(Leaf::field))));
+    // An element has no name, so its id is any generated value in it that does not follow the
+    // clock.
+    Function<Observation, Set<String>> elementWords =
+        source ->
+            Tokens.collectWords(
+                source
+                    .streamEntries(cell)
+                    .flatMap(entry -> Leaf.listAll(entry.value()).stream())
+                    .filter(Leaf::element)
+                    .map(Leaf::value));
+    if (cell.element() != null
+        && cell.element().contains(Tokens.NOISE)
+        && !elementWords.apply(run).isEmpty()) {
+      win.comparison()
+          .getObserver()
+          .observeRaw(run.toExperiment().withPerturbation(Perturbation.CLOCKS))
+          .ifPresent(
+              later ->
+                  elementWords.apply(run).stream()
+                      .filter(elementWords.apply(later)::contains)
+                      .forEach(ids::add));
     }
     run.streamCells()
         .filter(other -> other.getKey().equals(cell.getKey()))

@@ -22,7 +22,10 @@ public final class Tokens {
   public static final String NOISE = "<generated>";
 
   /** A time is one word, because a repetition changes only its last digits. */
-private static final Pattern WORD = Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d:\\d\\d(?:\\.\\d+)?Z?(?![\\d:])|[\\p{L}\\p{N}]+");
+  private static final Pattern WORD =
+      Pattern.compile(
+          "(?:\\d{4}-\\d\\d-\\d\\d[T ])?\\d\\d:\\d\\d:\\d\\d(?:\\.\\d+)?Z?(?![\\d:])|[\\p{L}\\p{N}]+");
+
   private static final Pattern TOKEN = Pattern.compile(WORD.pattern() + "|.", Pattern.DOTALL);
   private static final Pattern ADJACENT_NOISE =
       Pattern.compile(NOISE + "(?:[-:.+/_]?" + NOISE + ")++");

@@ -52,7 +52,7 @@ class ProcessReuseIT {
   }
 
   @Test
-  void serviceWithASequenceIsRefutedWarmButConfirmedOnlyOnFreshProcesses() throws IOException {
+  void serviceWithASequenceNeedsNoRestartPerRun() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(STOCK);
     Result atomic =
         proveCandidate(fixture, recordRace(fixture, "/atomic/receipt"), ProvenCauses.NONE);
@@ -62,9 +62,7 @@ class ProcessReuseIT {
     fixture.beginNextRun();
     Result racy = proveCandidate(fixture, recordRace(fixture, "/sell/receipt"), ProvenCauses.NONE);
     assertThat(racy.verdict).isInstanceOf(Verdict.Confirmed.class);
-    assertThat(racy.startCount)
-        .as("four references and three reproductions")
-        .isGreaterThanOrEqualTo(7);
+    assertThat(racy.startCount).as("the sequence is noise, so one fresh process suffices").isOne();
   }
 
   /** Records two requests whose commands alternate, and ends the process that served them. */
