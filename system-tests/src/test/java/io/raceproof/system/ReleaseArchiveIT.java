@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.faulttest.cluster.Release;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ class ReleaseArchiveIT {
       } finally {
         runCommand(0, "sh", "-c", findLineSuffix(output, "raceproof: stop everything with: "));
       }
+      Directories.deleteTree(Path.of(findLineSuffix(output, "Configuration: ")).getParent());
     }
   }
 
