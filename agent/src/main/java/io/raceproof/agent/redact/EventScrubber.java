@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.agent.redact.EntryCredentials.Credential;
+import io.raceproof.payload.format.ByteTable;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.ConsumedValue;
@@ -37,6 +38,10 @@ public final class EventScrubber {
   private static final int MAX_KEPT_RANDOM_BITS = 53;
 
   private static final int MAX_UUID_COUNT = 1024;
+  private static final int UUID_DIGIT_COUNT = 32;
+  private static final byte[] UUID_CHARACTER_MASKS =
+      ByteTable.createTable(
+          character -> HexFormat.isHexDigit(character) || character == '-' ? -1 : 0);
 
   private final EntryCredentials credentials;
 
@@ -60,11 +65,7 @@ public final class EventScrubber {
             scrubBytes(operation.response()),
             operation.completion(),
             scrubBytes(operation.seedHints()));
-    UUID_TEXT
-        .matcher(new String(scrubbed.request().unwrap(), ISO_8859_1))
-        .results()
-        .limit(Math.max(0, MAX_UUID_COUNT - recordedUuids.size()))
-        .forEach(uuid -> recordedUuids.add(normalizeUuid(uuid.group())));
+    recordUuids(scrubbed.request().unwrap());
     boolean contentChanged = !scrubbed.equals(operation);
     return event
         .withOperation(scrubbed)
@@ -72,6 +73,22 @@ public final class EventScrubber {
             removeFoldedCopies(event.accesses())
                 .map(access -> scrubAccess(access, contentChanged))
                 .toList());
+  }
+
+  /** Applies the pattern only to the runs of its characters that are long enough. */
+  private void recordUuids(byte[] content) {
+    int runLength = 0;
+    for (int index = 0; index <= content.length; index++) {
+      int mask = index < content.length ? UUID_CHARACTER_MASKS[content[index] & 0xff] : 0;
+      if (runLength >= UUID_DIGIT_COUNT && mask == 0) {
+        UUID_TEXT
+            .matcher(new String(content, index - runLength, runLength, ISO_8859_1))
+            .results()
+            .limit(Math.max(0, MAX_UUID_COUNT - recordedUuids.size()))
+            .forEach(uuid -> recordedUuids.add(normalizeUuid(uuid.group())));
+      }
+      runLength = (runLength + 1) & mask;
+    }
   }
 
   /**

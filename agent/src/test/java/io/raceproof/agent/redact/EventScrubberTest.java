@@ -7,6 +7,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -18,39 +19,73 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EventScrubberTest {
+  private static final String STORE = "mysql://1/shop";
+
+  private final EventScrubber scrubber = createScrubber();
+
   @Test
   void dropsTheFoldedCopyOfAKeyWithACredential() {
-    EntryCredentials credentials = new EntryCredentials("/login");
-    credentials.addHeader(
-        "Zq8LmT4vXw9RkP2b", "Aa1BbC2dEe3FgH4i", EntryCredentials.Source.RESPONSE_HEADER);
-    String store = "mysql://1/shop";
     List<Access> accesses =
         Stream.of("logins:id=Zq8LmT4vXw9RkP2b", "logins:id=zq8lmt4vxw9rkp2b", "logins:user_id=7")
             .map(
                 key ->
                     new Access(
-                        new Resource(store, key, ""),
+                        new Resource(STORE, key, ""),
                         AccessType.APPEND,
                         ValueSummary.UNKNOWN,
                         ValueSummary.UNKNOWN))
             .toList();
-    Event insert =
-        new Event(
-            EventKind.COMMAND,
-            new Origin(1, "shop", "shop-1", ""),
-            Site.of("shop", "POST /login", List.of()),
-            new Position(1, Label.of(1), 0, 0, 0),
-            new TaskState(0, false, 0, 0),
-            new Operation(Protocol.SQL, store, Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
-            accesses,
-            List.of());
+    Event insert = createEvent(EventKind.COMMAND, Bytes.EMPTY).withAccesses(accesses);
 
-    assertThat(new EventScrubber(credentials).scrubEvent(insert).accesses())
+    assertThat(scrubber.scrubEvent(insert).accesses())
         .map(access -> access.resource().key())
         .containsExactly("logins:id=Aa1BbC2dEe3FgH4i", "logins:user_id=7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a23, true",
+    "id=3F2B8C1E9D4A4E7B8A6C5D1E0F9B7A23&count=1, true",
+    "order-3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a23-2, true",
+    "3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a2, false"
+  })
+  void keepsAGeneratedUuidOnlyIfAnEarlierRequestHasIt(String request, boolean expected) {
+    UUID uuid = UUID.fromString("3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a23");
+    Bytes values =
+        ConsumedValue.encodeAll(
+            Stream.of(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits())
+                .map(bits -> new ConsumedValue(ConsumedValue.Source.UUID_BITS, 0, bits))
+                .toList());
+
+    scrubber.scrubEvent(createEvent(EventKind.COMMAND, Bytes.ofUtf8(request)));
+    Event scrubbed = scrubber.scrubEvent(createEvent(EventKind.VALUES, values));
+
+    assertThat(scrubbed.operation().request().equals(values)).isEqualTo(expected);
+  }
+
+  private static EventScrubber createScrubber() {
+    EntryCredentials credentials = new EntryCredentials("/login");
+    credentials.addHeader(
+        "Zq8LmT4vXw9RkP2b", "Aa1BbC2dEe3FgH4i", EntryCredentials.Source.RESPONSE_HEADER);
+    return new EventScrubber(credentials);
+  }
+
+  private static Event createEvent(EventKind kind, Bytes request) {
+    return new Event(
+        kind,
+        new Origin(1, "shop", "shop-1", ""),
+        Site.of("shop", "POST /login", List.of()),
+        new Position(1, Label.of(1), 0, 0, 0),
+        new TaskState(0, false, 0, 0),
+        new Operation(Protocol.SQL, STORE, request, Bytes.EMPTY, Completion.REPLIED),
+        List.of(),
+        List.of());
   }
 }
