@@ -76,3 +76,16 @@ some emitter's buffer was still full of late batches. Waiting for empty buffers 
 
 With real processes (`bin/fault-test --scenario overload --seconds 90 --seed 505`), the recorded traffic shows the first second of all five
 slices sealed in time and without a gap by every emitter, at 92% of the disks' capacity.
+
+### What the longer slices cost
+
+A later build, with ejection and other changes to the emitter, failed 10 of `OverloadTest`'s 40 cases on seeds 1 to 8. Seed 1, which the suite runs, passes.
+
+| Case | Failures | Cause |
+|---|---|---|
+| 10x | 2 | No complete candidate after the first slice, within the minute. A cycle takes about 30 s, so a minute holds one chance |
+| Slow disks | 1 | Late batches were acknowledged seconds before the history ended, too late for their candidates |
+| Saturated CPU | 7 | One at 53% throughput. In six, no candidate between 25 and 35 s after the load: the larger late backlog kept the threads saturated |
+
+The last row is a regression from the short slices. Refusing late batches on a saturated thread restored the recovery in the seeds that got that far, but two of six
+lost their complete slice and one never drained, so it was removed. The limit on socket reads is still what this case needs.
