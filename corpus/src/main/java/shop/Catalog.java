@@ -15,7 +15,9 @@ public record Catalog(List<Flow> flows, String group, Flow.Label label, Service 
     return switch (number) {
       case "1" -> shop.set1.FlowSet.loadFlows();
       case "2" -> shop.set2.FlowSet.loadFlows();
-      default -> throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1 or 2");
+      case "3" -> shop.set3.FlowSet.loadFlows();
+      default ->
+          throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1, 2 or 3");
     };
   }
 }
