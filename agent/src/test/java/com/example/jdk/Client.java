@@ -60,6 +60,12 @@ public enum Client {
 
   static String readText(InputStream body) throws IOException {
     try (body) {
+      if (body.markSupported()) {
+        // Spring's message converters test for an empty body like this.
+        body.mark(1);
+        var unused = body.read();
+        body.reset();
+      }
       return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseObserver {
   private volatile @Nullable ClientExchange exchange;
+  private long position;
+  private long markPosition;
+  private long capturedLength;
 
   public ResponseObserver(ClientExchange exchange) {
     this.exchange = exchange;
@@ -18,11 +21,28 @@ public final class ResponseObserver {
   public void observeRead(byte[] buffer, int offset, int count) {
     ClientExchange open = exchange;
     if (open != null) {
-      open.getResponseBody().appendRead(buffer, offset, count);
+      int repeatedCount = count < 0 ? 0 : advancePosition(count);
+      open.getResponseBody().appendRead(buffer, offset + repeatedCount, count - repeatedCount);
       if (count < 0 || open.getResponseBody().isComplete()) {
         finishCall();
       }
     }
+  }
+
+  /** Returns how many of the next {@code count} bytes were already read before a reset. */
+  private synchronized int advancePosition(int count) {
+    int repeatedCount = (int) Math.min(count, capturedLength - position);
+    position += count;
+    capturedLength = Math.max(capturedLength, position);
+    return repeatedCount;
+  }
+
+  public synchronized void observeMark() {
+    markPosition = position;
+  }
+
+  public synchronized void observeReset() {
+    position = markPosition;
   }
 
   /** Returns a stream to {@code destination}, for a library that writes the body itself. */

@@ -59,6 +59,17 @@ class HttpClientIT {
         exchange ->
             echoBody(
                 exchange, exchange.getRequestHeaders().containsKey("traceparent") ? 200 : 404));
+    dependency.createContext(
+        "/closing",
+        exchange -> {
+          try (exchange) {
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            // HttpURLConnection supports mark only without keep-alive and chunks.
+            exchange.getResponseHeaders().set("Connection", "close");
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
     dependency.start();
     app =
         new HttpApp(
@@ -100,6 +111,17 @@ class HttpClientIT {
           assertThat(response.status()).isEqualTo(status);
           assertThat(response.body()).isEqualTo(request.body());
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsBytesOnceThatAreReadAgainAfterAReset(Client client) throws Exception {
+    Event call =
+        app.waitForEvent(
+            sendCall(client, getDependencyUrl("/closing")), EventKind.CALL, "/closing");
+
+    assertThat(RecordedResponse.decode(call.operation().response()).body())
+        .isEqualTo(HttpBody.of(Bytes.ofUtf8("payload")));
   }
 
   @ParameterizedTest

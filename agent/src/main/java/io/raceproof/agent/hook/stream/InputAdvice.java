@@ -53,6 +53,22 @@ final class InputAdvice {
     observeRange(body, new byte[] {(byte) value}, 0, value < 0 ? -1 : 1, failure);
   }
 
+  @After(type = URL_BODY, method = "mark(I)")
+  static void observeMark(@This InputStream body) {
+    ResponseObserver observer = StreamObservers.findObserver(body);
+    if (observer != null) {
+      observer.observeMark();
+    }
+  }
+
+  @After(type = URL_BODY, method = "reset()")
+  static void observeReset(@This InputStream body) {
+    ResponseObserver observer = StreamObservers.findObserver(body);
+    if (observer != null) {
+      observer.observeReset();
+    }
+  }
+
   @Before(
       type = {URL_BODY, URL_ERROR, APACHE_BODY, APACHE_DECOMPRESSED},
       method = "close()")
