@@ -95,8 +95,11 @@ final class SiteProfiles {
   Signature getSignature(Conflict conflict) {
     AccessRecord earlier = conflict.earlier().access();
     AccessRecord later = conflict.later().access();
+    // A SQL pattern holds no id, but one commit has many: a race on each table is its own bug.
     boolean unbounded =
-        getProfile(earlier).hasUnboundedPatterns() && getProfile(later).hasUnboundedPatterns();
+        !later.site().derivedValues()
+            && getProfile(earlier).hasUnboundedPatterns()
+            && getProfile(later).hasUnboundedPatterns();
     return Signature.of(
         unbounded ? Signature.ANY_PATTERN : later.patternId(),
         earlier.site().siteId(),

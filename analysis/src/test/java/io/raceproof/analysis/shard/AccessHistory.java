@@ -68,6 +68,7 @@ final class AccessHistory {
   final class Request {
     final long traceId;
     long patternId = 7;
+    boolean derivedValues;
     long endpointId;
     int fieldHash;
     int lockDigest;
@@ -124,7 +125,7 @@ final class AccessHistory {
                   patternId,
                   lockDigest,
                   detached,
-                  false),
+                  derivedValues),
               type,
               new Position(
                   traceId,

@@ -334,15 +334,27 @@ class ResourceShardTest {
     }
   }
 
-  @Test
-  void keysWithoutDigitsShareOneSignature() {
-    for (int key = 1; key <= 5000; key++) {
+  private void addConflictPerPattern(int patternCount, boolean sql) {
+    for (int key = 1; key <= patternCount; key++) {
       for (int millis = 1; millis <= 2; millis++) {
         Request request = history.startRequest(key, key);
         request.patternId = key;
+        request.derivedValues = sql;
         request.addWrite((long) key + millis, millis);
       }
     }
+  }
+
+  @Test
+  void sqlPatternsOfOneCommitKeepTheirSignatures() {
+    addConflictPerPattern(20, /* sql= */ true);
+
+    assertThat(history.runShard().stream().map(Witness::signature).distinct()).hasSize(20);
+  }
+
+  @Test
+  void keysWithoutDigitsShareOneSignature() {
+    addConflictPerPattern(5000, /* sql= */ false);
 
     assertThat(history.runShard())
         .extracting(witness -> witness.signature().patternId())
