@@ -105,6 +105,8 @@ public final class SampleService {
               PasswordEncoderFactories.createDelegatingPasswordEncoder()
                   .matches("redacted", "{noop}" + exchange.getRequestURI().getPath()));
       case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
+      case "/update-timestamp" -> FrameworkCalls.generateUpdateTimestamp();
+      case "/load-balancer" -> FrameworkCalls.chooseAddresses();
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();

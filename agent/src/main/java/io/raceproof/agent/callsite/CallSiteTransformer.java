@@ -32,6 +32,7 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     "org.redisson.RedissonRateLimiter",
     "org.hibernate.id.",
     "org.hibernate.generator.",
+    "org.hibernate.tuple.TimestampGenerators",
     "org.apache.commons.lang3.Random",
     "io.github.resilience4j.retry."
   };

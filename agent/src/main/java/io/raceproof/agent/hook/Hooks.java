@@ -75,6 +75,10 @@ public final class Hooks {
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),
           Hook.forBootstrap(
               "spring-password", ROOT + "password", "org.springframework.security.crypto."),
+          Hook.forBootstrap(
+              "spring-load-balancer",
+              ROOT + "loadbalancer",
+              "org.springframework.cloud.loadbalancer.core."),
           Hook.forLibrary(
               "reactor-netty",
               ROOT + "reactornetty",

@@ -218,6 +218,20 @@ class LocalTestbedIT {
   }
 
   @Test
+  void hibernateTimestampFollowsTheRecording() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    fixture.injectRequest(FIRST, 1, "/update-timestamp");
+    assertThat(fixture.takeResponses()).containsExactly("" + TestbedFixture.START_MICROS / 1000);
+  }
+
+  @Test
+  void loadBalancerFindsAServiceThatItsRegistryLacks() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    fixture.injectRequest(FIRST, 1, "/load-balancer");
+    assertThat(fixture.takeResponses()).containsExactly("http://ledger:80 http://localhost:8081");
+  }
+
+  @Test
   void recordedPasswordMatchRepeatsOnlyForTheSameHash() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
     fixture.injectRequest(FIRST, 1, "/password");

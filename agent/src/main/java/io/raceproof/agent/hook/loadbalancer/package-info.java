@@ -1,0 +1,2 @@
+/** Hooks for client-side load balancers. */
+package io.raceproof.agent.hook.loadbalancer;

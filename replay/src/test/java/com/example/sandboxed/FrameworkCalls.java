@@ -1,0 +1,35 @@
+package com.example.sandboxed;
+
+import java.sql.Timestamp;
+import org.hibernate.tuple.UpdateTimestampGeneration;
+import org.springframework.cloud.client.DefaultServiceInstance;
+import org.springframework.cloud.client.ServiceInstance;
+import org.springframework.cloud.loadbalancer.core.RoundRobinLoadBalancer;
+import org.springframework.cloud.loadbalancer.support.ServiceInstanceListSuppliers;
+
+/** Calls into frameworks whose results a sandbox supplies. */
+final class FrameworkCalls {
+  private FrameworkCalls() {}
+
+  /** Returns the epoch milliseconds that Hibernate 5 writes to an {@code @UpdateTimestamp}. */
+  static String generateUpdateTimestamp() {
+    UpdateTimestampGeneration generation = new UpdateTimestampGeneration();
+    generation.initialize(null, Timestamp.class);
+    return "" + ((Timestamp) generation.getValueGenerator().generateValue(null, null)).getTime();
+  }
+
+  /** Returns the addresses of a service that the registry lacks and of one that it lists. */
+  static String chooseAddresses() {
+    return chooseAddress()
+        + " "
+        + chooseAddress(new DefaultServiceInstance("ledger-1", "ledger", "localhost", 8081, false));
+  }
+
+  private static String chooseAddress(ServiceInstance... registered) {
+    return new RoundRobinLoadBalancer(
+            ServiceInstanceListSuppliers.toProvider("ledger", registered), "ledger")
+        .choose()
+        .map(response -> response.hasServer() ? response.getServer().getUri().toString() : "none")
+        .block();
+  }
+}
