@@ -7,6 +7,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.UUID;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -16,6 +17,7 @@ import redis.clients.jedis.Jedis;
  */
 public final class SeedScenarios {
   private static final long OVERLAP_MILLIS = 500;
+  private static final int BOOKING_CONSUMER_COUNT = 2;
 
   private final String scenario;
   private final String key;
@@ -30,12 +32,16 @@ public final class SeedScenarios {
   public static void main(String[] arguments) throws IOException, SQLException {
     openConnection(arguments[2]).close();
     openConnection(arguments[3]).close();
+    int redisPort = Integer.parseInt(arguments[1]);
+    for (int index = 0; index < BOOKING_CONSUMER_COUNT; index++) {
+      new Thread(() -> consumeBookings(redisPort, arguments[2])).start();
+    }
     ScenarioServer.startServer(
         Integer.parseInt(arguments[0]),
         (scenario, key) -> {
           SeedScenarios flow = new SeedScenarios(scenario, key);
           if (scenario.startsWith("mutex")) {
-            try (Jedis redis = new Jedis("127.0.0.1", Integer.parseInt(arguments[1]))) {
+            try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
               flow.creditUnderMutex(redis);
             }
             return;
@@ -45,6 +51,7 @@ public final class SeedScenarios {
             switch (scenario.replace("-fixed", "")) {
               case "collation" -> flow.registerName(connection);
               case "rollback" -> flow.creditAndRollBack(connection);
+              case "seat" -> flow.publishBooking(connection, redisPort);
               case "average" -> flow.addRating(connection);
               case "copy", "decision" -> flow.creditAndLabel(connection);
               default -> flow.claimOnce(connection);
@@ -145,6 +152,44 @@ public final class SeedScenarios {
 
     if (!claimed) {
       throw new ScenarioServer.Refusal();
+    }
+  }
+
+  private void publishBooking(Connection connection, int redisPort) throws SQLException {
+    String code = UUID.randomUUID().toString().substring(0, 8);
+    execute(connection, "INSERT INTO bookings (code, status) VALUES ('" + code + "', 'confirmed')");
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      redis.rpush("bookings", scenario + " " + key + " " + code);
+    }
+  }
+
+  private static void consumeBookings(int redisPort, String databaseUrl) {
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      while (true) {
+        String[] words = redis.blpop(0, "bookings").get(1).split(" ", -1);
+        try (Connection connection = openConnection(databaseUrl)) {
+          new SeedScenarios(words[0], words[1]).reserveSeat(connection, words[2]);
+        }
+      }
+    } catch (SQLException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Only a refusal uses the publisher's row, and the bug refuses nothing in production. */
+  private void reserveSeat(Connection connection, String code)
+      throws SQLException, InterruptedException {
+    long freeCount =
+        Long.parseLong(execute(connection, "SELECT free_count FROM @ WHERE id = " + id));
+    Thread.sleep(OVERLAP_MILLIS);
+    String update =
+        "UPDATE @ SET free_count = "
+            + (freeCount - 1)
+            + " WHERE id = "
+            + id
+            + (isFixed() ? " AND free_count = " + freeCount : "");
+    if (freeCount == 0 || execute(connection, update).equals("0")) {
+      execute(connection, "UPDATE bookings SET status = 'failed' WHERE code = '" + code + "'");
     }
   }
 

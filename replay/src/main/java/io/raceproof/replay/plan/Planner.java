@@ -57,6 +57,17 @@ public final class Planner {
         .map(this::createPlan);
   }
 
+  /** Plans the pair with the requests that published their messages, if there are any. */
+  public Optional<ReplayPlan> planPublishers() {
+    return new Workflows(recording, getContested())
+        .findPublishers(getRoot(first), getRoot(second))
+        .map(this::createPlan)
+        .filter(
+            plan ->
+                plan.liveSet().getOrigins().stream()
+                    .allMatch(origin -> inCatalog.test(origin.service())));
+  }
+
   private Optional<ParallelBranches> findBranches() {
     List<Event> events =
         Stream.of(first, second).sorted(Comparator.comparing(Event::getPath)).toList();

@@ -41,6 +41,18 @@ record Workflows(Recording recording, Resource contested) {
     if (workflows.size() < 2) {
       workflows = List.of(trimToCheck(first), trimToCheck(second));
     }
+    return createActors(workflows);
+  }
+
+  /** As {@link #findActors}, but starts each side at its first publisher, whatever that read. */
+  Optional<ActorSet> findPublishers(Event firstRoot, Event secondRoot) {
+    return createActors(
+        Stream.of(firstRoot, secondRoot)
+            .map(root -> new Workflow(listPublishers(root), List.of()))
+            .toList());
+  }
+
+  private static Optional<ActorSet> createActors(List<Workflow> workflows) {
     List<Event> roots = workflows.stream().flatMap(workflow -> workflow.roots.stream()).toList();
     if (roots.size() == 2 || Set.copyOf(roots).size() < roots.size()) {
       return Optional.empty();

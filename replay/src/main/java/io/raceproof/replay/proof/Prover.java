@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ public final class Prover {
           Verdict.Refuted.class,
           Verdict.Ordered.class);
 
+  private static final Function<Planner, ReplayPlan> PAIR_SELECTOR =
+      planner -> planner.planPair().orElseThrow();
+
   private final Testbed testbed;
   private final StoreSet stores;
   private final Declarations declarations;
@@ -54,8 +58,8 @@ public final class Prover {
   private ProcessReuse lastReuse = ProcessReuse.WARM;
   private @Nullable Schedule lastHarmfulSchedule;
 
-  /** 0 for the pair, and from 1 for the wider plans. */
-  private int lastPlanIndex;
+  /** Derives the last explored plan for a variant of its candidate. */
+  private Function<Planner, ReplayPlan> lastPlanSelector = PAIR_SELECTOR;
 
   public Prover(
       Testbed testbed,
@@ -76,10 +80,7 @@ public final class Prover {
    */
   public Verdict proveVariant(Candidate variant, ReaderSource variantReaders) {
     Planner planner = new Planner(variant, declarations, testbed::canStartService);
-    ReplayPlan plan =
-        lastPlanIndex == 0
-            ? planner.planPair().orElseThrow()
-            : listWiderPlans(planner, true).get(lastPlanIndex - 1);
+    ReplayPlan plan = lastPlanSelector.apply(planner);
     return explorePlan(
         plan,
         new Exploration.Options(
@@ -113,14 +114,25 @@ public final class Prover {
   private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
     try {
       Planner planner = new Planner(candidate, declarations, testbed::canStartService);
-      lastPlanIndex = 0;
+      lastPlanSelector = PAIR_SELECTOR;
       Verdict verdict =
           planner.planPair().map(pair -> provePlan(candidate, pair, recordedBuild)).orElse(ORDERED);
+      if (verdict instanceof Verdict.Inconclusive doubt && doubt.missingOperation() != null) {
+        // The publishers may have written what the deliveries lack.
+        lastPlanSelector = variant -> variant.planPublishers().orElseThrow();
+        verdict =
+            planner
+                .planPublishers()
+                .map(plan -> provePlan(candidate, plan, recordedBuild))
+                .orElse(verdict);
+      }
       boolean withFurtherActors =
           withThirdActor && !(verdict instanceof Verdict.Ordered) && !verdict.equals(COMMUTING);
-      for (ReplayPlan plan : listWiderPlans(planner, withFurtherActors)) {
+      List<ReplayPlan> widerPlans = listWiderPlans(planner, withFurtherActors);
+      for (ReplayPlan plan : widerPlans) {
         if (!(verdict instanceof Verdict.Confirmed)) {
-          lastPlanIndex++;
+          int index = widerPlans.indexOf(plan);
+          lastPlanSelector = variant -> listWiderPlans(variant, true).get(index);
           Verdict wider = provePlan(candidate, plan, recordedBuild);
           verdict =
               VERDICT_PRECEDENCE.indexOf(wider.getClass())

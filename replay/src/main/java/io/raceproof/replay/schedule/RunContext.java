@@ -20,6 +20,7 @@ public record RunContext(
     OutsideOrder outsideOrder,
     Counterparts counterparts,
     PlaceholderExperiment placeholders,
+    RandomKeyExperiment randomKeys,
     boolean recordedBuild) {
   public RunContext withSeed(Seed replacement) {
     return new RunContext(
@@ -30,6 +31,7 @@ public record RunContext(
         outsideOrder,
         counterparts,
         new PlaceholderExperiment(/* enabled= */ false),
+        randomKeys,
         recordedBuild);
   }
 
@@ -42,6 +44,7 @@ public record RunContext(
         new OutsideOrder(replacement),
         new Counterparts(replacement),
         new PlaceholderExperiment(/* enabled= */ false),
+        randomKeys,
         recordedBuild);
   }
 
@@ -58,6 +61,7 @@ public record RunContext(
         new OutsideOrder(plan),
         new Counterparts(plan),
         new PlaceholderExperiment(/* enabled= */ true),
+        new RandomKeyExperiment(plan.recording()),
         recordedBuild);
   }
 }

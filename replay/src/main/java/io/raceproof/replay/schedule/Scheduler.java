@@ -36,21 +36,27 @@ public final class Scheduler {
       try {
         RunLog log = createLog(context);
         RunResult result = executeRun(context, schedule, captureStates, log, List.of());
-        List<Placeholder> untested =
-            context.placeholders().listUntested(result.run().steps(), log.getUnknownReads());
-        if (untested.isEmpty()
-            || schedule.mode() == Schedule.Mode.FIDELITY
-            || ++experimentCount > 1) {
-          return result;
+        if (!testRandomKeys(context, schedule, log)) {
+          List<RunStep> steps = result.run().steps();
+          List<Placeholder> untested =
+              context
+                  .placeholders()
+                  .listUntested(
+                      steps, context.randomKeys().omitRandomKeys(log.getUnknownReads(), steps));
+          if (untested.isEmpty()
+              || schedule.mode() == Schedule.Mode.FIDELITY
+              || ++experimentCount > 1) {
+            return result;
+          }
+          context.seed().resetStores();
+          context
+              .placeholders()
+              .testPlaceholders(
+                  result.run(),
+                  untested,
+                  context.stores().snapshotState(),
+                  entries -> executeRun(context, schedule, false, createLog(context), entries));
         }
-        context.seed().resetStores();
-        context
-            .placeholders()
-            .testPlaceholders(
-                result.run(),
-                untested,
-                context.stores().snapshotState(),
-                entries -> executeRun(context, schedule, false, createLog(context), entries));
       } catch (UnmeasuredCallException e) {
         measureArguments(context, schedule, e.getCall());
       }
@@ -58,6 +64,22 @@ public final class Scheduler {
         context.testbed().restartProcesses();
       }
     }
+  }
+
+  /** Returns whether it made further runs, after which {@code schedule} must run again. */
+  private static boolean testRandomKeys(RunContext context, Schedule schedule, RunLog log)
+      throws IOException {
+    return schedule.mode() != Schedule.Mode.FIDELITY
+        && context
+            .randomKeys()
+            .testReads(
+                log,
+                perturbation -> {
+                  RunLog repeated = createLog(context);
+                  executeRun(
+                      context, schedule.withPerturbation(perturbation), false, repeated, List.of());
+                  return repeated;
+                });
   }
 
   private static RunLog createLog(RunContext context) {
@@ -143,6 +165,7 @@ public final class Scheduler {
               .sorted(Comparator.comparing(read -> !read.placeholders().isEmpty()))
               .toList();
       log.setUnknownReads(reads);
+      reads = context.randomKeys().omitRandomKeys(reads, steps);
       Verdict.Inconclusive doubt =
           reads.isEmpty() || context.placeholders().isCleared(steps, reads)
               ? finder.getDoubt()

@@ -26,6 +26,9 @@ class SeedVerdictIT extends VerdictFixture {
       CREATE TABLE t_average_fixed (LIKE t_average INCLUDING ALL);
       CREATE TABLE t_copy (LIKE t_average INCLUDING ALL, label TEXT);
       CREATE TABLE t_decision (LIKE t_average INCLUDING ALL);
+      CREATE TABLE t_seat (id BIGINT PRIMARY KEY, free_count INT NOT NULL);
+      CREATE TABLE t_seat_fixed (LIKE t_seat INCLUDING ALL);
+      CREATE TABLE bookings (id SERIAL PRIMARY KEY, code TEXT, status TEXT);
       CREATE TABLE ratings (id SERIAL PRIMARY KEY, product_id BIGINT, stars BIGINT);
       CREATE TABLE profiles (id BIGINT PRIMARY KEY, address TEXT, level INT NOT NULL);
       CREATE TABLE t_unindexed (customer_id BIGINT, amount DECIMAL(9, 2), id SERIAL PRIMARY KEY);
@@ -39,6 +42,8 @@ class SeedVerdictIT extends VerdictFixture {
       INSERT INTO t_average_fixed TABLE t_average;
       INSERT INTO t_copy TABLE t_average;
       INSERT INTO t_decision TABLE t_average;
+      INSERT INTO t_seat VALUES (1000, 1);
+      INSERT INTO t_seat_fixed TABLE t_seat;
       INSERT INTO ratings (product_id, stars) VALUES (1000, 5), (1000, 4), (1000, 4);
       INSERT INTO profiles VALUES (1000, 'Mill Lane', 3);
       CREATE UNIQUE INDEX ON only_partition (customer_id)
@@ -84,15 +89,18 @@ class SeedVerdictIT extends VerdictFixture {
       // Loads the SQL parser and the constraints.
       assertThat(sendRequest("unindexed", 1).join()).isEqualTo(204);
       executeScript(postgresqlUrl, "CREATE UNIQUE INDEX ON t_late (customer_id)");
+      sendRequests(List.of("seat"), 2);
       sendRequests(List.of("mutex", "mutex-fixed"), 2);
+      sendRequests(List.of("seat-fixed"), 2);
       assertThat(sendPairs("late", "partition", "unindexed")).containsOnly(204, 409);
       assertThat(sendPairs("copy", "decision")).containsOnly(204);
       sendRequests(List.of("average", "average-fixed", "rollback", "rollback-fixed"), 2);
       assertThat(sendPairs("collation", "collation-fixed"))
           .containsExactlyInAnyOrder(204, 204, 204, 409);
 
-      List<String> bugs = List.of("mutex", "average", "rollback", "collation", "copy", "unindexed");
-      waitForVerdicts(bugs, listFixedTwins(bugs.subList(0, 4)), "refuted");
+      List<String> bugs =
+          List.of("seat", "mutex", "average", "rollback", "collation", "copy", "unindexed");
+      waitForVerdicts(bugs, listFixedTwins(bugs.subList(0, 5)), "refuted");
       waitForVerdicts(bugs, List.of("decision", "late", "partition"), "inconclusive");
       assertThat(listFindings().toString())
           .contains(

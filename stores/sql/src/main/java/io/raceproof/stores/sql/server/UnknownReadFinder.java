@@ -282,7 +282,7 @@ final class UnknownReadFinder {
             .anyMatch(write -> storesServiceTime(write, scan))) {
       addRead(
           statement,
-          key,
+          "",
           "`"
               + statement.execution().statement()
               + "` compares the service's replayed clock with the database's real clock",
