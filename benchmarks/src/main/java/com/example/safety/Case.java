@@ -26,7 +26,10 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             HttpCases.ALL,
             HttpClientCases.ALL,
             RedisCases.ALL,
-            JdbcCases.ALL)
+            JdbcCases.ALL,
+            SqlSessionCases.ALL,
+            ObjectCases.ALL,
+            ContentCases.ALL)
         .flatMap(List::stream)
         .toList();
   }

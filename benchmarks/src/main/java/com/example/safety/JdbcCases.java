@@ -22,13 +22,13 @@ final class JdbcCases {
           createCase("sql-distinct-texts", 2000, "mariadb", JdbcCases::runDistinctQueries),
           createCase("sql-large-parameter", 30, "postgresql", JdbcCases::sendMebibytes));
 
-  private interface SqlBody {
+  interface SqlBody {
     Object runCase(Environment environment, Connection connection, int size) throws SQLException;
   }
 
   private JdbcCases() {}
 
-  private static Case createCase(String name, int fullSize, String scheme, SqlBody body) {
+  static Case createCase(String name, int fullSize, String scheme, SqlBody body) {
     return new Case(
         name,
         fullSize,

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +20,12 @@ import java.util.stream.Collectors;
  * port, Redis's port, and the URLs of PostgreSQL and MariaDB.
  */
 public final class SafetyService {
+  private static final long POLL_NANOS = 50_000_000;
+  private static final int MAX_POLL_COUNT = 200;
+
+  /** Each thread's CPU time at the start of the latest case. */
+  private static volatile Map<Long, Long> startNanos = Map.of();
+
   private SafetyService() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -47,6 +54,7 @@ public final class SafetyService {
           environment.measureHeap();
           sendText(exchange, "" + environment.takePeakHeapBytes());
         });
+    server.createContext("/cpu", exchange -> sendText(exchange, "" + measureCaseCpuNanos()));
     HttpCases.addEndpoints(server);
     server.setExecutor(Executors.newCachedThreadPool());
     server.start();
@@ -60,22 +68,34 @@ public final class SafetyService {
     }
   }
 
-  /** Returns the CPU nanoseconds of all Java threads, a space, and the case's result. */
   private static String runCase(Case workload, Environment environment, int size) {
-    Map<Long, Long> startNanos = readCpuNanos();
-    Object result;
+    startNanos = readCpuNanos();
     try {
-      result = workload.body().runCase(environment, size);
+      return workload.body().runCase(environment, size).toString();
     } catch (Exception | Error failure) {
-      result = "FAILED " + failure;
+      return "FAILED " + failure;
     }
-    long cpuNanos =
-        readCpuNanos().entrySet().stream()
-            .mapToLong(
-                thread ->
-                    Math.max(0, thread.getValue() - startNanos.getOrDefault(thread.getKey(), 0L)))
-            .sum();
-    return cpuNanos + " " + result;
+  }
+
+  /** The agent redacts and encodes after the response, so this waits until the process is idle. */
+  private static long measureCaseCpuNanos() {
+    long cpuNanos = sumCpuNanos();
+    for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
+      long previousNanos = cpuNanos;
+      LockSupport.parkNanos(POLL_NANOS);
+      cpuNanos = sumCpuNanos();
+      if (cpuNanos - previousNanos < POLL_NANOS / 10) {
+        return previousNanos;
+      }
+    }
+    return cpuNanos;
+  }
+
+  private static long sumCpuNanos() {
+    return readCpuNanos().entrySet().stream()
+        .mapToLong(
+            thread -> Math.max(0, thread.getValue() - startNanos.getOrDefault(thread.getKey(), 0L)))
+        .sum();
   }
 
   private static Map<Long, Long> readCpuNanos() {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
 import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteCapture {
   private static final int MAX_FRAME_COUNT = 8;
+  private static final int MAX_STACK_DEPTH = 1024;
+
+  /** With more application frames, no call path matches, so the site comes from backtraces. */
+  private static final int MAX_CALL_PATH_DEPTH = 128;
+
+  private static final int WALKS_PER_DEEP_STACK = 32;
   private static final long SITE_BYTES = 96;
   private static final long FRAME_BYTES = 40;
 
@@ -41,7 +48,13 @@ public final class SiteCapture {
 
   private final BoundedCache<Long, ResolvedStack> stacks = new BoundedCache<>();
   private final BoundedCache<Long, SitePrediction> predictions = new BoundedCache<>();
+  private final BoundedCache<Long, Site> walkedSites = new BoundedCache<>();
   private final StackWeaver weaver;
+
+  /**
+   * Captures that skip the backtrace, after a deep one. Unsynchronized: both ways give one site.
+   */
+  private int remainingWalkCount;
 
   /** Makes methods maintain a {@link CallPath}. */
   public interface StackWeaver {
@@ -54,13 +67,15 @@ public final class SiteCapture {
   private static final class ResolvedStack {
     final Site site;
     final long callPathHash;
+    final boolean deep;
 
     /** Approximate, since threads update it without synchronization. */
     int captureCount;
 
-    ResolvedStack(Site site, long callPathHash) {
+    ResolvedStack(Site site, List<CodeFrame> callPath) {
       this.site = site;
-      this.callPathHash = callPathHash;
+      callPathHash = CallPath.computeHash(callPath);
+      deep = callPath.size() == MAX_CALL_PATH_DEPTH;
     }
   }
 
@@ -92,13 +107,15 @@ public final class SiteCapture {
    */
   public Site captureSite(Site entrySite, @Nullable CallPath path, int operationHash) {
     if (path == null) {
-      return resolveStack(entrySite).site;
+      return remainingWalkCount > 0 ? walkToSite(entrySite) : resolveStack(entrySite).site;
     }
     long key = path.getHash() + path.getReturnedCalleeHash() + entrySite.id() + operationHash;
     SitePrediction prediction = predictions.get(key);
     Site predicted = prediction == null ? null : prediction.predictSite();
     if (predicted != null) {
       return predicted;
+    } else if (remainingWalkCount > 0) {
+      return walkToSite(entrySite);
     }
     ResolvedStack stack = resolveStack(entrySite);
     if (prediction == null) {
@@ -109,22 +126,31 @@ public final class SiteCapture {
     return stack.site;
   }
 
+  /** Reads only the innermost frames, whereas a backtrace costs time for every frame. */
+  private Site walkToSite(Site entrySite) {
+    remainingWalkCount--;
+    Site site = createSite(entrySite);
+    Site cached = walkedSites.get(site.id());
+    return cached != null ? cached : walkedSites.put(site.id(), site, estimateBytes(site));
+  }
+
+  private Site createSite(Site entrySite) {
+    return Site.of(service, entrySite.endpoint(), resolveFrames(MAX_FRAME_COUNT, true));
+  }
+
   private ResolvedStack resolveStack(Site entrySite) {
-    Throwable backtrace = new Throwable();
-    Long key = Backtraces.hashStack(backtrace) + entrySite.id();
+    Long key = Backtraces.hashStack(new Throwable()) + entrySite.id();
     ResolvedStack stack = stacks.get(key);
     if (stack == null) {
-      List<CodeFrame> frames = resolveFrames(backtrace, true);
-      Site site =
-          Site.of(
-              service,
-              entrySite.endpoint(),
-              frames.subList(0, Math.min(frames.size(), MAX_FRAME_COUNT)));
+      Site site = createSite(entrySite);
       stack =
           stacks.put(
               key,
-              new ResolvedStack(site, CallPath.computeHash(resolveFrames(backtrace, false))),
+              new ResolvedStack(site, resolveFrames(MAX_CALL_PATH_DEPTH, false)),
               estimateBytes(site));
+    }
+    if (stack.deep) {
+      remainingWalkCount = WALKS_PER_DEEP_STACK;
     }
     if (stack.captureCount < WEAVING_THRESHOLD && ++stack.captureCount >= WEAVING_THRESHOLD) {
       weaver.weaveCurrentStack(predictions::clear);
@@ -139,7 +165,7 @@ public final class SiteCapture {
 
   /** Returns the outermost application method on the stack, or null if there is none. */
   public static @Nullable String findOutermostMethod() {
-    List<CodeFrame> frames = resolveFrames(new Throwable(), true);
+    List<CodeFrame> frames = resolveFrames(MAX_STACK_DEPTH, true);
     if (frames.isEmpty()) {
       return null;
     }
@@ -147,10 +173,19 @@ public final class SiteCapture {
     return outermost.className() + "." + outermost.methodName();
   }
 
-  /** Returns the current task's application frames, innermost first. */
-  private static List<CodeFrame> resolveFrames(Throwable stack, boolean includesProxy) {
+  /** Returns up to {@code maxCount} of the current task's application frames, innermost first. */
+  private static List<CodeFrame> resolveFrames(int maxCount, boolean includesProxy) {
+    return StackWalker.getInstance()
+        .walk(
+            stack ->
+                collectFrames(stack.limit(MAX_STACK_DEPTH).iterator(), maxCount, includesProxy));
+  }
+
+  private static List<CodeFrame> collectFrames(
+      Iterator<StackWalker.StackFrame> stack, int maxCount, boolean includesProxy) {
     List<CodeFrame> frames = new ArrayList<>();
-    for (StackTraceElement frame : stack.getStackTrace()) {
+    while (frames.size() < maxCount && stack.hasNext()) {
+      StackWalker.StackFrame frame = stack.next();
       if (isTaskBoundary(frame.getClassName())) {
         break;
       }
@@ -173,7 +208,7 @@ public final class SiteCapture {
    * Spring's interceptors flush, commit and use caches outside the annotated method's body, where
    * only the proxy's frame names that method.
    */
-  private static void addProxiedMethod(StackTraceElement frame, List<CodeFrame> frames) {
+  private static void addProxiedMethod(StackWalker.StackFrame frame, List<CodeFrame> frames) {
     String className = findApplicationClass(frame.getClassName());
     if (className != null) {
       frames.add(new CodeFrame(className, frame.getMethodName(), "", 0));

@@ -79,14 +79,14 @@ final class SafetyVariant implements AutoCloseable {
   Measurement runCase(Case workload, int size) throws IOException, InterruptedException {
     try {
       commandCount.set(0);
-      String[] reply =
-          sendRequest(createRequest("/case/" + workload.name() + "/?" + size)).body().split(" ", 2);
+      String result = sendRequest(createRequest("/case/" + workload.name() + "/?" + size)).body();
+      long cpuNanos = Long.parseLong(sendRequest(createRequest("/cpu")).body());
       long heapBytes = Long.parseLong(sendRequest(createRequest("/heap")).body());
       waitUntilRecording();
       if (mode == Mode.AGENT && commandCount.get() < workload.minCommandCount()) {
         throw new IOException("only " + commandCount + " commands were recorded");
       }
-      return new Measurement(reply[1], Long.parseLong(reply[0]), heapBytes);
+      return new Measurement(result, cpuNanos, heapBytes);
     } catch (IOException failure) {
       service.close();
       service = new ServerProcess(this::buildCommand);

@@ -1,0 +1,124 @@
+package com.example.safety;
+
+import static com.example.safety.JdbcCases.createCase;
+
+import java.io.ByteArrayInputStream;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Session and cursor state that an additional query would change, and generated statements. */
+final class SqlSessionCases {
+  static final List<Case> ALL =
+      List.of(
+          createCase("mariadb-diagnostics", 1, "mariadb", SqlSessionCases::readDiagnostics),
+          createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
+          createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
+          createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
+          createCase("sql-cursor", 1_000_000, "postgresql", SqlSessionCases::readCursor),
+          createCase("sql-long-conditions", 3000, "postgresql", SqlSessionCases::queryManyIds),
+          createCase("sql-nested-conditions", 40, "postgresql", SqlSessionCases::nestConditions));
+
+  private SqlSessionCases() {}
+
+  private static Object readDiagnostics(Environment environment, Connection connection, int size)
+      throws SQLException {
+    String table = "tickets_" + ProcessHandle.current().pid();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("CREATE OR REPLACE TABLE " + table + " (id SERIAL, code INT UNIQUE)");
+      statement.executeUpdate("INSERT IGNORE INTO " + table + " (code) VALUES (1), (2), (2)");
+      String inserted =
+          queryText(
+              connection, "SELECT CONCAT_WS(' ', ROW_COUNT(), LAST_INSERT_ID(), @@warning_count)");
+      queryText(connection, "SELECT SQL_CALC_FOUND_ROWS id FROM " + table + " LIMIT 1");
+      return inserted + " " + queryText(connection, "SELECT FOUND_ROWS()");
+    }
+  }
+
+  private static Object recoverAtSavepoint(Environment environment, Connection connection, int size)
+      throws SQLException {
+    List<String> observed = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+      statement.execute("INSERT INTO notes VALUES (1, 'first')");
+      Savepoint savepoint = connection.setSavepoint();
+      try {
+        statement.execute("INSERT INTO notes VALUES (1, 'second')");
+      } catch (SQLException duplicate) {
+        observed.add(duplicate.getSQLState());
+        connection.rollback(savepoint);
+      }
+      observed.add(queryText(connection, "SELECT body FROM notes"));
+      return observed;
+    }
+  }
+
+  private static Object bindStreams(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            "INSERT INTO notes VALUES (length(?::bytea), ?), (0, NULL)",
+            Statement.RETURN_GENERATED_KEYS)) {
+      insert.setBinaryStream(1, new ByteArrayInputStream(new byte[9]));
+      insert.setCharacterStream(2, new StringReader("streamed"));
+      List<Object> observed = new ArrayList<>(List.of(insert.executeUpdate()));
+      ResultSet keys = insert.getGeneratedKeys();
+      observed.add(keys.isBeforeFirst());
+      while (keys.next()) {
+        observed.add(keys.getString(2) + keys.wasNull() + keys.getInt(1) + keys.wasNull());
+      }
+      return observed;
+    }
+  }
+
+  private static Object readCursor(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT n, repeat('r', 200), body FROM generate_series(1, ?) n LEFT JOIN notes ON id = n")) {
+      query.setFetchSize(1000);
+      query.setInt(1, size);
+      ResultSet rows = query.executeQuery();
+      long sum = 0;
+      while (rows.next()) {
+        sum += rows.getLong(1) + rows.getString(2).length();
+      }
+      environment.measureHeap();
+      return sum;
+    }
+  }
+
+  private static Object queryManyIds(Environment environment, Connection connection, int size)
+      throws SQLException {
+    return queryText(
+        connection,
+        IntStream.range(0, size)
+            .mapToObj(id -> "(id = " + id + " AND body = 'b')")
+            .collect(Collectors.joining(" OR ", "SELECT count(*) FROM notes WHERE ", "")));
+  }
+
+  private static Object nestConditions(Environment environment, Connection connection, int size)
+      throws SQLException {
+    return queryText(
+        connection,
+        "SELECT count(*) FROM notes WHERE "
+            + "(CASE WHEN (".repeat(size)
+            + "id = 1"
+            + ") THEN 1 ELSE 0 END = 1 OR id = 2)".repeat(size));
+  }
+
+  private static String queryText(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+}
