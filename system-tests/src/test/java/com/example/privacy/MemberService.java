@@ -32,7 +32,8 @@ import redis.clients.jedis.Jedis;
 public record MemberService(int redisPort, String databaseUrl) {
   public static final String SCHEMA =
       "CREATE TABLE accounts (iban varchar(34) PRIMARY KEY, holder text, pin_code text, remark text,"
-          + " document bytea, balance bigint)";
+          + " document bytea, balance bigint);"
+          + " CREATE TABLE people (id int PRIMARY KEY, password text, last_name text, balance bigint)";
 
   private static final long RACE_WINDOW_MILLIS = 100;
 
@@ -83,6 +84,19 @@ public record MemberService(int redisPort, String databaseUrl) {
           document = redis.get(("profile:" + phone).getBytes(UTF_8));
           addAmount(redis, "credit:" + phone);
         }
+        case "echo" -> redis.rpush("audit".getBytes(UTF_8), document);
+        case "sample" ->
+            SampleHandlers.executeSample(Integer.parseInt(path[2]), redis, databaseUrl);
+        case "quota" -> {
+          requireValid(!redis.hgetAll("documents".getBytes(UTF_8)).isEmpty());
+          addAmount(redis, "quota:" + exchange.getRequestHeaders().getFirst("X-Api-Key"));
+        }
+        case "basket" ->
+            addAmount(
+                redis,
+                "basket:" + parseForm(exchange.getRequestHeaders().getFirst("Cookie")).get("SID"));
+        case "benefit" ->
+            addAmount(redis, "benefit:" + query.get("applicant.ssn").replace("-", ""));
         case "deposit" -> depositAmount(query.get("to"));
         default ->
             redis.rpush(

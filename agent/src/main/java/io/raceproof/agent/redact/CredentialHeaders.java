@@ -79,7 +79,7 @@ final class CredentialHeaders {
   }
 
   /** A user name is treated as it is in keys and rows. Without a password, it is an API key. */
-  private static String replaceBasicPassword(String encoded, DocumentRedaction document) {
+  static String replaceBasicPassword(String encoded, DocumentRedaction document) {
     byte[] text = encoded.getBytes(StandardCharsets.ISO_8859_1);
     byte[] pair = Base64Format.decodeText(text, 0, text.length);
     if (pair == null) {

@@ -3,6 +3,7 @@ package io.raceproof.agent.redact;
 import io.raceproof.agent.redact.EntryCredentials.Source;
 import io.raceproof.agent.redact.NameClassifier.Name;
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.CsvFormat;
 import io.raceproof.payload.format.DocumentVisitor;
 import io.raceproof.payload.format.Edits;
 import io.raceproof.payload.format.Format;
@@ -62,6 +63,13 @@ final class DocumentRedaction implements DocumentVisitor {
       return null;
     }
     Format format = Format.detectFormat(text, start, end);
+    CsvFormat table =
+        format == null || text[start] == '"' ? CsvFormat.parseHeader(text, start, end) : null;
+    if (table != null
+        && !sensitivity.isSensitive()
+        && table.columnNames().stream().anyMatch(name -> names.classifyName(name).isSensitive())) {
+      return redactTable(table, text, start, end);
+    }
     // A password may look like a form.
     if (format == null || (format == Format.FORM && sensitivity.isSensitive())) {
       return redactScalar(sensitivity, text, start, end);
@@ -74,7 +82,7 @@ final class DocumentRedaction implements DocumentVisitor {
     malformed = false;
     byte[] redacted = format.visitDocument(text, start, end, this);
     container = outer;
-    if (malformed && format == Format.GZIP) {
+    if (malformed && format.isCompressed()) {
       // What cannot be inspected is not recorded.
       redacted = new byte[0];
     } else if ((malformed || (format == Format.PROTOBUF && redacted == null))
@@ -84,6 +92,19 @@ final class DocumentRedaction implements DocumentVisitor {
     malformed = outerMalformed;
     budget.exitDocument();
     return redacted;
+  }
+
+  private byte @Nullable [] redactTable(CsvFormat table, byte[] text, int start, int end) {
+    if (!budget.enterDocument(Format.FORM, end - start)) {
+      return new byte[0];
+    }
+    Edits edits = new Edits(text, start, end);
+    // The first line may be data too.
+    edits.replaceRange(
+        start, table.headerEnd(), redactScalar(Sensitivity.NONE, text, start, table.headerEnd()));
+    edits.replaceRange(table.headerEnd(), end, table.visitRows(text, end, this));
+    budget.exitDocument();
+    return edits.buildResult();
   }
 
   /** As {@link #redactRange}, for a part of a plain text, which counts as one level of nesting. */
@@ -213,8 +234,8 @@ final class DocumentRedaction implements DocumentVisitor {
     Sensitivity sensitivity = container.current;
     container.current = container.own;
     if (type == ValueType.STRING) {
-      if (sensitivity == Sensitivity.LABEL) {
-        applyLabel(text, start, end);
+      if (sensitivity == Sensitivity.LABEL || sensitivity == Sensitivity.TYPE_LABEL) {
+        applyLabel(sensitivity, text, start, end);
       }
       return redactRange(sensitivity, text, start, end);
     } else if (type == ValueType.NUMBER) {
@@ -229,10 +250,15 @@ final class DocumentRedaction implements DocumentVisitor {
   }
 
   /** Handles {@code {"name": "pin", "value": 1234}} and {@code <field name="pin">}. */
-  private void applyLabel(byte[] text, int start, int end) {
-    if (!container.own.isSensitive() && Ascii.findText(text, start, end, " ") == end) {
-      Sensitivity labeled = names.classifyName(text, start, end).sensitivity;
-      container.own = labeled.isSensitive() ? labeled : container.own;
+  private void applyLabel(Sensitivity label, byte[] text, int start, int end) {
+    if (container.own == Sensitivity.CONFIGURED || Ascii.findText(text, start, end, " ") < end) {
+      return;
+    }
+    Sensitivity labeled = names.classifyName(text, start, end).sensitivity;
+    boolean eventName = label == Sensitivity.TYPE_LABEL && labeled == Sensitivity.RELATED;
+    if (labeled == Sensitivity.SECRET
+        || (labeled.isSensitive() && !eventName && !container.own.isSensitive())) {
+      container.own = labeled;
     }
   }
 

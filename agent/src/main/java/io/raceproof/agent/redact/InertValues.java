@@ -2,6 +2,7 @@ package io.raceproof.agent.redact;
 
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.ByteTable;
+import io.raceproof.payload.format.HexadecimalFormat;
 import io.raceproof.payload.token.CardNumbers;
 import io.raceproof.payload.token.Shapes;
 
@@ -50,7 +51,8 @@ final class InertValues {
     }
     if (digitCount >= MIN_NUMBER_DIGIT_COUNT) {
       return (seenClasses & NON_HEXADECIMAL) == 0
-          ? isHexadecimalId(text, start, end, digitCount)
+          ? (isHexadecimalId(text, start, end, digitCount)
+              && !HexadecimalFormat.isWrappedDocument(text, start, end))
           : (Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end));
     } else if ((capitalAfterDigit & DIGIT) != 0
         && digitCount >= TextRedaction.MIN_SHAPE_DIGIT_COUNT) {

@@ -30,6 +30,8 @@ final class NameClassifier {
   private static final List<String> SUFFIX_TERMS =
       List.of("password", "passwd", "pwd", "secret", "token", "apikey", "cvv", "cvc", "ssn");
 
+  private static final Set<String> TYPE_LABELS = Set.of("type", "kind", "path");
+
   static {
     addTerms(
         Sensitivity.SECRET,
@@ -52,7 +54,8 @@ final class NameClassifier {
     addTerms(
         Sensitivity.LINK,
         "authorization reset recover recovery verify verification confirmemail verifyemail activate activation"
-            + " invite invitation unsubscribe magic magiclink share hook webhook login auth download");
+            + " invite invitation unsubscribe magic magiclink share hook webhook login auth download"
+            + " signature sig");
     addTerms(Sensitivity.CARD, "card creditcard cardnumber cardno pan cc ccnum ccnumber");
     addTerms(
         Sensitivity.IDENTIFIER,
@@ -60,20 +63,21 @@ final class NameClassifier {
             + " socialsecurity socialinsurance nationalinsurance nationalid personalid citizenid"
             + " governmentid taxid taxpayerid taxnumber tin itin idcard idnumber identitynumber"
             + " identitycard passport passportid driverlicense driverslicense drivinglicence iban"
-            + " aadhaar cpf dni bsn pesel personnummer");
+            + " aadhaar cpf dni bsn pesel personnummer bankaccountnumber bankaccountno");
     addTerms(
         Sensitivity.PERSONAL,
         "firstname lastname fullname givenname familyname middlename maidenname surname realname"
             + " legalname cardholder cardholdername holdername nameoncard street streetaddress"
             + " addressline homeaddress postaladdress mailingaddress billingaddress"
             + " shippingaddress deliveryaddress dob dateofbirth birthdate birthday");
+    addTerms(Sensitivity.ADDRESS, "address addresses addr");
     addTerms(Sensitivity.LABEL, "name key field");
     addTerms(
         Sensitivity.INHERITED,
         "value val text string str data content bytes raw plain plaintext clear hash hashed digest"
             + " encrypted enc encoded hex b base new old current previous confirm confirmation"
             + " repeat again number num no nr code digits list item entry header param input home"
-            + " work primary secondary e");
+            + " work primary secondary line e");
     // These tokens grant no access, and replay needs their order and values.
     addTerms(
         Sensitivity.MEASURE,
@@ -184,6 +188,9 @@ final class NameClassifier {
           return Sensitivity.CONFIGURED;
         }
       }
+    }
+    if (words.size() == 1 && TYPE_LABELS.contains(words.get(0))) {
+      return Sensitivity.TYPE_LABEL;
     }
     int end = words.size();
     Sensitivity head = Sensitivity.INHERITED;

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The range of a value that follows a sensitive name in plain text: {@code pin=1234}, {@code "pin":
- * "1234"}, {@code <pin>1234}, or the next segment of a key or path.
+ * "1234"}, {@code <pin>1234}, the next segment of a key or path, or a URL's password.
  */
 record NamedValue(Sensitivity sensitivity, int start, int end) {
   private static final int MAX_PADDING_LENGTH = 4;
+  private static final int MAX_URL_PART_LENGTH = 2048;
 
   static boolean isSeparator(int character) {
     return character == '=' || character == ':' || character == '/' || character == '>';
@@ -33,6 +34,14 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
             || "_-.[]%".indexOf(text[nameStart - 1]) >= 0)) {
       nameStart--;
     }
+    if (separator == ':'
+        && nameStart - 3 >= start
+        && Ascii.hasPrefix(text, nameStart - 3, end, "://")) {
+      int passwordEnd = Ascii.findAny(text, index, end, "@/ \"");
+      if (passwordEnd < end && text[passwordEnd] == '@') {
+        return new NamedValue(Sensitivity.SECRET, index + 1, passwordEnd);
+      }
+    }
     int valueStart = index + 1;
     while (valueStart < Math.min(end, index + MAX_PADDING_LENGTH)
         && isPadding(text[valueStart])
@@ -45,7 +54,10 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
     if (nameStart == nameEnd || (segment && Shapes.countDigits(text, nameStart, nameEnd) > 1)) {
       return null;
     }
-    Sensitivity sensitivity = names.classifyName(text, nameStart, nameEnd).sensitivity;
+    Sensitivity sensitivity =
+        isAuthorizationCode(text, start, nameStart, end)
+            ? Sensitivity.LINK
+            : names.classifyName(text, nameStart, nameEnd).sensitivity;
     if (sensitivity.compareTo(Sensitivity.LINK) < 0 || valueStart == end) {
       return null;
     }
@@ -53,10 +65,22 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
       return findSegment(sensitivity, text, valueStart, end);
     }
     int valueEnd = findValueEnd(text, valueStart, end);
+    if (sensitivity == Sensitivity.SESSION && nameStart > start && text[nameStart - 1] == ';') {
+      // A query may follow a path parameter such as jsessionid.
+      valueEnd = Ascii.findText(text, valueStart, valueEnd, "?");
+    }
     // A bare word after a space is prose or code, as in GraphQL's "$password: String!".
     boolean prose =
         text[valueStart - 1] == ' ' && Shapes.countDigits(text, valueStart, valueEnd) == 0;
     return prose ? null : new NamedValue(sensitivity, valueStart, valueEnd);
+  }
+
+  /** An OAuth redirect has the parameters {@code code} and {@code state}. A coupon has no state. */
+  private static boolean isAuthorizationCode(byte[] text, int start, int nameStart, int end) {
+    int limit = Math.min(end, nameStart + MAX_URL_PART_LENGTH);
+    return Ascii.hasPrefix(text, nameStart, end, "code=")
+        && Ascii.findText(text, Math.max(start, nameStart - MAX_URL_PART_LENGTH), limit, "state=")
+            < limit;
   }
 
   /**

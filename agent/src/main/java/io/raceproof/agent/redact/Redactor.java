@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +174,14 @@ public final class Redactor {
   /** Whether any text is replaced in the field or column {@code name}. */
   public boolean isSecretField(String name) {
     return tokenizer != null && names.classifyName(name).compareTo(Sensitivity.SECRET) >= 0;
+  }
+
+  /** Whether a key {@code PREFIX:NAME:ID} holds a one-time code, unlike {@code attempts:otp:7}. */
+  public boolean isOneTimeCodeKey(String prefix, String name) {
+    // A pin is also an item or a postal area, whose keys hold counts.
+    return names.classifyName(name) == Sensitivity.CODE
+        && !name.toLowerCase(Locale.ROOT).contains("pin")
+        && names.classifyName(prefix) != Sensitivity.MEASURE;
   }
 
   /** Returns the value to record for the header {@code name}. */

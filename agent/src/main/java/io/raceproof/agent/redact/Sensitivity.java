@@ -16,6 +16,10 @@ enum Sensitivity {
   INHERITED,
   /** A name such as {@code key}, whose value names its siblings. */
   LABEL,
+  /**
+   * A name such as {@code type}, whose value may instead name an event, as {@code PIN_RESET} does.
+   */
+  TYPE_LABEL,
   /** A word such as {@code invite}, which precedes tokens and ids alike. */
   LINK,
   /** A token in a login. Elsewhere as likely a business object, whose id other requests record. */
@@ -32,6 +36,8 @@ enum Sensitivity {
   RELATED,
   /** A person's name, street or date of birth. */
   PERSONAL,
+  /** A postal address, or else that of a host or wallet, which has no space. */
+  ADDRESS,
   SECRET,
   /** Every value at any depth. */
   CONFIGURED;
@@ -88,7 +94,10 @@ enum Sensitivity {
               && letterCount > 0
               && (digitCount > 0 || mixedCase)
               && Shapes.matchUuid(text, start, end) < 0;
-      case PERSONAL -> letterCount > 0 && Shapes.matchUuid(text, start, end) < 0;
+      case ADDRESS -> letterCount > 0 && Ascii.findText(text, start, end, " ") < end;
+      case PERSONAL ->
+          (letterCount > 0 || Shapes.isYearLastDate(text, start, end))
+              && Shapes.matchUuid(text, start, end) < 0;
       case SECRET -> letterCount > 0 || digitCount >= 4;
       default -> true;
     };

@@ -57,6 +57,7 @@ final class TextRedaction {
           .map(prefix -> prefix.substring(0, 1))
           .distinct()
           .collect(Collectors.joining("", "P", ""));
+  private static final String BASIC_PREFIX = "Basic ";
   private static final String BEARER_PREFIX = "Bearer ";
 
   /** Such an address is no person's, and is a constant that replayed code sends unchanged. */
@@ -64,6 +65,10 @@ final class TextRedaction {
       Set.of(
           "noreply no-reply no_reply donotreply support info billing orders sales notifications alerts"
               .split(" ", -1));
+
+  /** No top-level domain ends like this, so {@code logo@2x.png} is no address. */
+  private static final Set<String> IMAGE_EXTENSIONS =
+      Set.of(".png", ".jpg", "jpeg", ".gif", ".svg", "webp", "avif");
 
   private final DocumentRedaction document;
   private final byte[] text;
@@ -174,6 +179,7 @@ final class TextRedaction {
         || replaceEmailAddress(index)
         || (numeric && replaceNumber(index))
         || replaceBearerToken(index)
+        || replaceBasicCredentials(index)
         || replaceProviderKey(index)
         || (!replacingAll
             && (replaceKnownSecret(index) || skipUuid(index) || replaceBase64(index)));
@@ -245,7 +251,7 @@ final class TextRedaction {
     int domainEnd = Shapes.matchDomain(text, atIndex + 1, end);
     // In a binary format, a byte with its high bit set may be the string's length.
     boolean lengthPrefix = text[index] < 0 && ((text[index] & 0x40) == 0 || text[index + 1] >= 0);
-    if (lengthPrefix) {
+    if (lengthPrefix || IMAGE_EXTENSIONS.contains(new String(text, domainEnd - 4, 4, ISO_8859_1))) {
       return false;
     }
     String localPart =
@@ -279,6 +285,23 @@ final class TextRedaction {
     return to - from >= Sensitivity.MIN_TOKEN_LENGTH
         && replaceRange(index, from, null)
         && replaceRange(from, to, new TextRedaction(document, text, from, to).replaceAll());
+  }
+
+  private boolean replaceBasicCredentials(int index) {
+    if (replacingAll || !Ascii.hasPrefix(text, index, end, BASIC_PREFIX)) {
+      return false;
+    }
+    int from = index + BASIC_PREFIX.length();
+    int to = Ascii.skipAlphanumeric(text, from, end, "+/=");
+    byte[] pair = to - from < MIN_BASE64_LENGTH ? null : Base64Format.decodeText(text, from, to);
+    if (pair == null
+        || Ascii.findText(pair, 0, pair.length, ":") == pair.length
+        || !new String(pair, ISO_8859_1).matches("[ -~]++")) {
+      return false;
+    }
+    String encoded = new String(text, from, to - from, ISO_8859_1);
+    return replaceRange(
+        from, to, CredentialHeaders.replaceBasicPassword(encoded, document).getBytes(ISO_8859_1));
   }
 
   private boolean replaceProviderKey(int index) {

@@ -66,6 +66,9 @@ class PersonalDataTest {
           /pay?a=1&apiKey=$&b=2                      | hunter
           {"authorization":"Bearer $"}               | 8fc253ba9bd5457c.b99d
           2027-01-08 05:30 $                         | +14155550123
+          redis://:$@cache:6379                      | hunter
+          {"birthday":"$"}                           | 07.23.1984
+          {"address":"$"}                            | 7 Mill Lane
           uses sk_live_$                             | 51Hq7XbT2mK9wLp4RzA8
           """)
   void replacesTheValueAndNothingElse(String template, String value) {
@@ -91,6 +94,10 @@ class PersonalDataTest {
         "{\"authorization\":\"auth-8fc253ba9bd5457c\",\"pins\":1500,\"pin\":150,\"sin\":-0.8414709}",
         "query Login($password: String!) { login(password: $password) }",
         "otp:100234",
+        "Basic Subscription",
+        "{\"type\":\"PASSWORD_RESET\",\"data\":\"user-1234567\"}",
+        "http://shop:8080/redeem?code=q7XbT2mK9wLp4RzA8vNc3Y",
+        "sku,pin_count\nA-1,4821\n",
         "tokens:8fc253ba-9bd5-457c-b99d-5360a13a6d4f",
         "order:8fc253ba-4111-1111-1111-1111a13a6d4f",
         "order:112-4821733-9921045",
@@ -98,6 +105,14 @@ class PersonalDataTest {
       })
   void keepsAmountsIdsTimesAndStates(String text) {
     assertThat(redactor.redactText(text)).isEqualTo(text);
+  }
+
+  @Test
+  void csvCellsGetTheTokensOfTheirColumns() {
+    String table = "\"note\";\"pin\";total\r\n\"a;\"\"b\"\"\";%s;4999\r\n\r\nc;\"%<s\";1250";
+
+    assertThat(redactor.redactText(table.formatted("4821")))
+        .isEqualTo(table.formatted(redactor.redactText("pin=4821").substring(4)));
   }
 
   @Test

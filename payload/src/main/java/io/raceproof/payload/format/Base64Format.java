@@ -23,15 +23,7 @@ public final class Base64Format {
         end - start >= MIN_LENGTH && FIRST_CHARACTERS.indexOf(text[start]) >= 0
             ? decodeText(text, start, end)
             : null;
-    Format format = content == null ? null : Format.detectByPrefix(content, 0, content.length);
-    if (content == null || format == null) {
-      return false;
-    }
-    // One opening bracket also starts random identifiers.
-    return format == Format.GZIP
-        || format == Format.JAVA_SERIALIZATION
-        || ("}]>\n".indexOf(content[content.length - 1]) >= 0
-            && !Ascii.isBinary(content, 0, content.length));
+    return content != null && Format.isWholeDocument(content);
   }
 
   /** Whether the 8 bytes at {@code start} encode printable ASCII or a binary format's header. */

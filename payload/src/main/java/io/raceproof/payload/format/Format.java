@@ -12,7 +12,10 @@ public enum Format {
   PROTOBUF,
   JAVA_SERIALIZATION,
   GZIP,
-  BASE64;
+  ZLIB,
+  BASE64,
+  HEXADECIMAL,
+  UTF_16;
 
   /** The bound on containers inside containers of one document. */
   static final int MAX_DEPTH = 128;
@@ -21,6 +24,9 @@ public enum Format {
   public static @Nullable Format detectFormat(byte[] text, int start, int end) {
     if (end - start < 2) {
       return null;
+    }
+    if (Utf16Format.isWrappedDocument(text, start, end)) {
+      return UTF_16;
     }
     // A message's first tag and length can look like whitespace and an opening bracket.
     if (ProtobufFormat.isMessage(text, start, end)) {
@@ -33,6 +39,8 @@ public enum Format {
       return JSON;
     } else if (Base64Format.isWrappedDocument(text, start, end)) {
       return BASE64;
+    } else if (HexadecimalFormat.isWrappedDocument(text, start, end)) {
+      return HEXADECIMAL;
     }
     return FormFormat.isForm(text, start, end) ? FORM : null;
   }
@@ -44,6 +52,7 @@ public enum Format {
       case '<' -> XML;
       case '-' -> MultipartFormat.isMultipart(text, first, end) ? MULTIPART : null;
       case 0x1f -> Ascii.hasPrefix(text, start, end, "\037\213\010") ? GZIP : null;
+      case 'x' -> Compression.isZlibText(text, start, end) ? ZLIB : null;
       case 0xac -> Ascii.hasPrefix(text, start, end, "\254\355\0\5") ? JAVA_SERIALIZATION : null;
       default -> null;
     };
@@ -51,7 +60,21 @@ public enum Format {
 
   /** Whether {@link #detectByPrefix} may recognize a text that starts with {@code character}. */
   static boolean mayStartPrefix(int character) {
-    return Ascii.isWhitespace(character) || "{[<-\037\254\357".indexOf(character) >= 0;
+    return Ascii.isWhitespace(character) || "{[<-x\037\254\357".indexOf(character) >= 0;
+  }
+
+  /** Whether decoded {@code content} is a document. One bracket also starts random identifiers. */
+  static boolean isWholeDocument(byte[] content) {
+    Format format = detectByPrefix(content, 0, content.length);
+    return format != null
+        && (format.isCompressed()
+            || format == JAVA_SERIALIZATION
+            || ("}]>\n".indexOf(content[content.length - 1]) >= 0
+                && !Ascii.isBinary(content, 0, content.length)));
+  }
+
+  public boolean isCompressed() {
+    return this == GZIP || this == ZLIB;
   }
 
   /** Skips a UTF-8 byte-order mark and whitespace. */
@@ -74,6 +97,9 @@ public enum Format {
           new ProtobufFormat(MessageSchema.UNKNOWN, visitor).visitDocument(text, start, end);
       case JAVA_SERIALIZATION -> SerializationFormat.visitDocument(text, start, end, visitor);
       case GZIP -> Compression.GZIP.visitDocument(text, start, end, visitor);
+      case ZLIB -> Compression.DEFLATE.visitDocument(text, start, end, visitor);
+      case HEXADECIMAL -> HexadecimalFormat.visitDocument(text, start, end, visitor);
+      case UTF_16 -> Utf16Format.visitDocument(text, start, end, visitor);
       case BASE64 -> Base64Format.visitDocument(text, start, end, visitor);
     };
   }

@@ -7,7 +7,7 @@ public final class NestingBudget {
   private long remainingBytes = 4L * Compression.MAX_DECOMPRESSED_BYTES;
   private int nesting;
 
-  /** The bound charged for the open gzip stream, until its content is charged instead. */
+  /** The bound charged for the open compressed stream, until its content is charged instead. */
   private long reservedBytes;
 
   /** Returns whether a document of {@code length} bytes may be parsed. If so, exit it afterward. */
@@ -15,16 +15,12 @@ public final class NestingBudget {
     // A form may be a small part of that content.
     remainingBytes += format == Format.FORM ? 0 : reservedBytes;
     reservedBytes = 0;
-    // Deflate expands its input at most 1,032 times.
-    long cost =
-        format == Format.GZIP
-            ? Math.min(1032L * length, Compression.MAX_DECOMPRESSED_BYTES)
-            : length;
+    long cost = format.isCompressed() ? Compression.getExpansionLimit(length) : length;
     if (nesting == MAX_NESTING || cost > remainingBytes) {
       return false;
     }
     remainingBytes -= cost;
-    reservedBytes = format == Format.GZIP ? cost : 0;
+    reservedBytes = format.isCompressed() ? cost : 0;
     nesting++;
     return true;
   }

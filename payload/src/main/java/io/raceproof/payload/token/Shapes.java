@@ -91,6 +91,13 @@ public final class Shapes {
         && (dateEnd == end || isTime(text, dateEnd + 1, end));
   }
 
+  /** Whether the range has a day and a month, in either order, and then a year. */
+  public static boolean isYearLastDate(byte[] text, int start, int end) {
+    return matchTemplate(text, start, end, "##/##/####") == end
+        || matchTemplate(text, start, end, "##.##.####") == end
+        || matchTemplate(text, start, end, "##-##-####") == end;
+  }
+
   private static boolean isTime(byte[] text, int start, int end) {
     int index = matchTemplate(text, start, end, "##:##");
     while (index > 0

@@ -39,6 +39,8 @@ public final class Tokenizer {
       }
     } else if (Shapes.isDate(token, 0, length)) {
       permuteDate(token);
+    } else if (Shapes.isYearLastDate(token, 0, length)) {
+      permuteYearLastDate(token);
     } else {
       byte[] symbols = Shapes.removePunctuation(token, 0, length);
       permuteSymbols(symbols);
@@ -78,6 +80,22 @@ public final class Tokenizer {
     permutation.permuteSymbols(symbols, new byte[] {MONTH_COUNT, MIN_MONTH_LENGTH}, tweak, 2);
     writeTwoDigits(date, 5, symbols[0] + 1);
     writeTwoDigits(date, 8, symbols[1] + 1);
+  }
+
+  /** Either number may be the month, so one of at most 12 stays in that range. */
+  private void permuteYearLastDate(byte[] date) {
+    byte[] symbols = new byte[2];
+    byte[] radixes = new byte[2];
+    for (int index = 0; index < 2; index++) {
+      int number = Shapes.readTwoDigits(date, 3 * index);
+      radixes[index] = (byte) (number > MONTH_COUNT ? MIN_MONTH_LENGTH - MONTH_COUNT : MONTH_COUNT);
+      symbols[index] = (byte) (number % radixes[index]);
+    }
+    permutation.permuteSymbols(symbols, radixes, Arrays.copyOfRange(date, 8, 10), 2);
+    for (int index = 0; index < 2; index++) {
+      writeTwoDigits(
+          date, 3 * index, symbols[index] + 1 + (radixes[index] == MONTH_COUNT ? 0 : MONTH_COUNT));
+    }
   }
 
   private static void writeTwoDigits(byte[] text, int index, int value) {

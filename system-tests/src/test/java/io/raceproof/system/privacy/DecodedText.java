@@ -14,16 +14,17 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
- * Everything that percent, Base64, hexadecimal and gzip decoding can reach in some content. It
- * shares no parser with the product.
+ * Everything that percent, Base64, hexadecimal, UTF-16, zlib and gzip decoding can reach in some
+ * content. It shares no parser with the product.
  */
 final class DecodedText {
   private static final Pattern ESCAPE = Pattern.compile("%(?:25)*(\\p{XDigit}{2})");
   private static final Pattern BASE64 = Pattern.compile("[\\w+/-]{24,}");
   private static final Pattern HEX = Pattern.compile("(?<!\\p{XDigit})(?:\\p{XDigit}{2}){16,}+");
-  private static final Pattern GZIP_HEADER = Pattern.compile("\\x1f\\x8b\\x08");
+  private static final Pattern COMPRESSION_HEADER = Pattern.compile("\\x1f\\x8b\\x08|\\x78\\x9c");
 
   private final Set<String> texts = new HashSet<>();
 
@@ -38,19 +39,25 @@ final class DecodedText {
                       Matcher.quoteReplacement(
                           Character.toString(Integer.parseInt(match.group(1), 16))))
               .getBytes(ISO_8859_1));
-      BASE64.matcher(text).results().forEach(match -> addBase64(match.group()));
+      BASE64.matcher(text.replace("\r\n", "")).results().forEach(match -> addBase64(match.group()));
       HEX.matcher(text)
           .results()
           .forEach(match -> addContent(HexFormat.of().parseHex(match.group())));
-      GZIP_HEADER.matcher(text).results().forEach(match -> addGzip(content, match.start()));
+      COMPRESSION_HEADER
+          .matcher(text)
+          .results()
+          .forEach(match -> addDecompressed(content, match.start()));
     }
     return this;
   }
 
   /** Returns the {@code values} that occur, in any letter case. */
   List<String> findValues(List<String> values) {
-    String all = String.join("\n", texts).toLowerCase(Locale.ROOT).replace('+', ' ');
-    return values.stream().filter(value -> all.contains(value.toLowerCase(Locale.ROOT))).toList();
+    String all =
+        String.join("\n", texts).toLowerCase(Locale.ROOT).replace('+', ' ').replace("\0", "");
+    return values.stream()
+        .filter(value -> all.contains(value.toLowerCase(Locale.ROOT).replace('+', ' ')))
+        .toList();
   }
 
   /** A length prefix may look like a part of the run, so every alignment is decoded. */
@@ -62,10 +69,13 @@ final class DecodedText {
     }
   }
 
-  private void addGzip(byte[] content, int start) {
+  private void addDecompressed(byte[] content, int start) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
+    var compressed = new ByteArrayInputStream(content, start, content.length);
     try (var input =
-        new GZIPInputStream(new ByteArrayInputStream(content, start, content.length))) {
+        content[start] == 0x78
+            ? new InflaterInputStream(compressed)
+            : new GZIPInputStream(compressed)) {
       input.transferTo(output);
     } catch (IOException truncated) {
       // The prefix is still searched.

@@ -2,6 +2,7 @@ package io.raceproof.system.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.privacy.Sample;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import java.io.IOException;
@@ -42,6 +43,25 @@ class GeneratedRedactionTest {
       assertThat(decoded.findValues(generator.measures))
           .as("seed %d: %s", seed, Bytes.wrap(redacted).toUtf8())
           .isEqualTo(generator.measures);
+    }
+  }
+
+  @Test
+  void replacesOnlyTheSampleValuesThatMustBeHidden() throws IOException {
+    for (Sample sample : Sample.readSamples().stream().filter(Sample::isDocument).toList()) {
+      byte[] document = sample.encodeDocument();
+      List<String> value = List.of(sample.value());
+
+      byte[] redacted = redactor.createForRequest("POST", "/").redactValue(document);
+
+      assertThat(new DecodedText().addContent(document).findValues(value)).isEqualTo(value);
+      assertThat(redacted).as("%s", sample).isNotEmpty();
+      assertThat(new DecodedText().addContent(redacted).findValues(value))
+          .as("%s", sample)
+          .isEqualTo(sample.expectation().equals("hide") ? List.of() : value);
+      for (int length = 0; length < document.length; length++) {
+        assertThat(redactor.redactValue(Arrays.copyOf(document, length))).isNotNull();
+      }
     }
   }
 

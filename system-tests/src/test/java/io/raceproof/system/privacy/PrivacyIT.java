@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.privacy.MemberService;
+import com.example.privacy.Sample;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
@@ -28,23 +29,32 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
 
 /**
  * Generated personal data passes through a cluster, which proves its races and keeps none of it.
  */
 class PrivacyIT extends ServiceFixture {
   private static final List<String> KEY_PREFIXES =
-      List.of("wallet", "referral", "credit", "accounts", "points");
+      List.of("wallet", "referral", "credit", "accounts", "points", "quota", "basket", "benefit");
+
+  private static final String VALID_QUERY = "plan=PREMIUM&source=0&contact=0";
+  private static final String SESSION_ID = "b7Kq2Zx9Lm4Vt8Rw1Ys6Nd3F";
+  private static final String NATIONAL_ID = "536-90-4417";
 
   /** The layout of a log record's header. */
   private static final int LENGTH_OFFSET = 8;
@@ -55,6 +65,7 @@ class PrivacyIT extends ServiceFixture {
   private final HttpClient client = HttpClient.newHttpClient();
   private final List<byte[]> webhookBodies = new CopyOnWriteArrayList<>();
   private final int redisPort = servicePort + 1;
+  private final SoftAssertions softly = new SoftAssertions();
   private String databaseUrl = "";
 
   @Test
@@ -75,13 +86,21 @@ class PrivacyIT extends ServiceFixture {
       for (int memberCount = 0; memberCount < 6; memberCount++) {
         sendMemberTraffic();
       }
+      sendSamples();
 
       awaitWhileRunning().pollInterval(Duration.ofSeconds(2)).untilAsserted(this::checkFindings);
       List<String> ids =
-          listReports().stream().map(report -> report.required("id").asText()).toList();
+          listReports().stream()
+              // The first report, whose bundle is inspected, needs a generated document.
+              .sorted(
+                  Comparator.comparing(
+                      report -> !report.at("/resources/0").asText().startsWith("wallet")))
+              .map(report -> report.required("id").asText())
+              .toList();
       awaitWhileRunning().until(() -> webhookBodies.size() >= ids.size());
       checkExports(ids);
       checkStoredFiles();
+      softly.assertAll();
       checkDeletion(ids.get(0));
       assertThat(
               runRaceproof(
@@ -143,19 +162,91 @@ class PrivacyIT extends ServiceFixture {
   }
 
   private void sendRequests(String uri, int concurrentCount) throws IOException {
-    List<CompletableFuture<HttpResponse<Void>>> responses = new ArrayList<>();
-    while (responses.size() < concurrentCount) {
-      responses.add(
-          client.sendAsync(
-              HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servicePort + "/" + uri))
-                  .header("Authorization", "Bearer " + generator.createToken())
-                  .header("X-On-Behalf-Of", generator.createEmailAddress())
-                  .header("X-Comment", generator.createFreeText())
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(generator.createDocument(3)))
-                  .build(),
-              HttpResponse.BodyHandlers.discarding()));
+    List<HttpRequest> requests = new ArrayList<>();
+    while (requests.size() < concurrentCount) {
+      requests.add(
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servicePort + "/" + uri))
+              .header("Authorization", "Bearer " + generator.createToken())
+              .header("X-On-Behalf-Of", generator.createEmailAddress())
+              .header("X-Comment", generator.createFreeText())
+              .POST(HttpRequest.BodyPublishers.ofByteArray(generator.createDocument(3)))
+              .build());
     }
-    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(200);
+    sendConcurrently(requests);
+  }
+
+  /** Sends each sample alone, and then races that carry all headers and read all documents. */
+  private void sendSamples() throws Exception {
+    List<Sample> samples = Sample.readSamples();
+    List<String> headers = new ArrayList<>(List.of("Cookie", "SID=" + SESSION_ID));
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort);
+        Connection connection = DriverManager.getConnection(databaseUrl, "root", "");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "INSERT INTO people VALUES (1, '', '', 0), (3, 'Aliaspw2744', 'Cholmondeley', 0)");
+      for (int index = 0; index < samples.size(); index++) {
+        Sample sample = samples.get(index);
+        HttpRequest.Builder request = createRequest("echo");
+        if (sample.isDocument()) {
+          redis.hset(
+              "documents".getBytes(UTF_8), ("d" + index).getBytes(UTF_8), sample.encodeDocument());
+          request.POST(HttpRequest.BodyPublishers.ofByteArray(sample.encodeDocument()));
+        } else if (sample.channel().equals("header")) {
+          String[] header = sample.text().split(" ", 2);
+          headers.addAll(List.of(header));
+          request.headers(header);
+        } else {
+          request =
+              createRequest(
+                  sample.channel().equals("uri") ? "echo" + sample.text() : "sample/" + index);
+        }
+        sendConcurrently(List.of(request.build()));
+      }
+    }
+    for (String uri : List.of("quota", "basket", "benefit?applicant.ssn=" + NATIONAL_ID)) {
+      HttpRequest request = createRequest(uri).headers(headers.toArray(String[]::new)).build();
+      for (int round = 0; round < 3; round++) {
+        sendConcurrently(List.of(request, request));
+      }
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String uri) {
+    return HttpRequest.newBuilder(
+        URI.create(
+            "http://127.0.0.1:"
+                + servicePort
+                + "/"
+                + uri
+                + (uri.contains("?") ? "&" : "?")
+                + VALID_QUERY));
+  }
+
+  private void sendConcurrently(List<HttpRequest> requests) {
+    var responses =
+        requests.stream()
+            .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .toList();
+    assertThat(responses)
+        .as("%s", requests)
+        .map(response -> response.join().statusCode())
+        .containsOnly(200);
+  }
+
+  private static List<String> listSampleValues(String expectation) throws IOException {
+    return Sample.readSamples().stream()
+        .filter(sample -> sample.expectation().equals(expectation))
+        .map(Sample::value)
+        .toList();
+  }
+
+  private void checkHiddenSamples(String location, DecodedText decoded) throws IOException {
+    softly.assertThat(decoded.findValues(listSampleValues("hide"))).as(location).isEmpty();
+    softly
+        .assertThat(
+            decoded.findValues(List.of(SESSION_ID, NATIONAL_ID, NATIONAL_ID.replace("-", ""))))
+        .as(location)
+        .isEmpty();
   }
 
   private List<JsonNode> listReports() throws IOException {
@@ -186,6 +277,11 @@ class PrivacyIT extends ServiceFixture {
     String inspected =
         runRaceproof("inspect", directory.resolve("bundles/" + ids.get(0) + ".bundle")).toString();
 
+    checkHiddenSamples("exports", exported);
+    softly
+        .assertThat(exported.findValues(listSampleValues("minimize")))
+        .as("minimized exports")
+        .isEmpty();
     assertThat(exported.findValues(generator.measures)).isNotEmpty();
     assertThat(exported.findValues(generator.secrets)).isEmpty();
     assertThat(exported.findValues(generator.freeTexts)).isEmpty();
@@ -203,6 +299,10 @@ class PrivacyIT extends ServiceFixture {
         new DecodedText().addContent(Files.readAllBytes(directory.resolve("service.log")));
     addFiles(directory.resolve("cluster").toFile(), stored);
 
+    checkHiddenSamples("stored files", stored);
+    softly
+        .assertThat(stored.findValues(listSampleValues("keep")))
+        .containsAll(listSampleValues("keep"));
     assertThat(stored.findValues(generator.measures)).isEqualTo(generator.measures);
     assertThat(stored.findValues(generator.secrets)).isEmpty();
   }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 final class SqlRedaction {
   private static final int MAX_CLAUSE_LENGTH = 1024;
   private static final Pattern CLAUSE_BOUNDARY = Pattern.compile("(?i)\\b(?:from|where|and|or)\\b");
+  private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
+  private static final Pattern COMPARISON_END =
+      Pattern.compile("(?i)(?:=|like|\\bin\\b)[\\s\\w(?|]*$");
 
   private final Redactor redactor;
 
@@ -39,11 +43,24 @@ final class SqlRedaction {
   private SqlStatement redactStatement(SqlStatement statement, StatementModel model) {
     String[] columns = model.listSlotColumns(statement.values().size());
     List<SqlValue> values = new ArrayList<>(columns.length);
-    int slotOffset = -1;
+    String template = statement.template();
+    Matcher boundary = CLAUSE_BOUNDARY.matcher(template);
+    int slotOffset = 0;
+    int clauseStart = 0;
+    int clauseEnd = 0;
     for (int index = 0; index < columns.length; index++) {
-      slotOffset = statement.template().indexOf('?', slotOffset + 1);
+      slotOffset = Math.max(slotOffset, template.indexOf('?', index == 0 ? 0 : slotOffset + 1));
       if (columns[index].isEmpty() && statement.getValue(index).type() == SqlValue.Type.TEXT) {
-        columns[index] = findSecretColumn(statement.template(), slotOffset);
+        while (clauseEnd <= slotOffset && clauseEnd < template.length()) {
+          clauseStart = clauseEnd;
+          clauseEnd = boundary.find() ? boundary.start() : template.length();
+        }
+        columns[index] =
+            findSecretColumn(
+                template.substring(
+                    Math.max(clauseStart, slotOffset - MAX_CLAUSE_LENGTH), slotOffset),
+                template.substring(
+                    slotOffset, Math.min(clauseEnd, slotOffset + MAX_CLAUSE_LENGTH)));
       }
       values.add(redactValue(columns[index], statement.getValue(index)));
     }
@@ -68,20 +85,18 @@ final class SqlRedaction {
 
   /**
    * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any column that
-   * its clause names.
+   * its clause names. A column of personal data counts only in the same comparison or assignment.
    */
-  private String findSecretColumn(String template, int slotOffset) {
-    int offset = Math.max(0, slotOffset);
-    String[] before =
-        CLAUSE_BOUNDARY.split(
-            template.substring(Math.max(0, offset - MAX_CLAUSE_LENGTH), offset), -1);
-    String after =
-        CLAUSE_BOUNDARY
-            .split(
-                template.substring(offset, Math.min(template.length(), offset + MAX_CLAUSE_LENGTH)),
-                2)[0];
-    return Stream.of((before[before.length - 1] + after).split("\\W+", -1))
-        .filter(redactor::isSecretField)
+  private String findSecretColumn(String before, String after) {
+    String comparison = before.substring(before.lastIndexOf(',') + 1);
+    return Stream.concat(
+            WORD_SEPARATOR.splitAsStream(before + after).filter(redactor::isSecretField),
+            WORD_SEPARATOR
+                .splitAsStream(comparison)
+                .filter(
+                    word ->
+                        redactor.isSensitiveField(word)
+                            && COMPARISON_END.matcher(comparison).find()))
         .findFirst()
         .orElse("");
   }

@@ -63,19 +63,31 @@ final class RedisRedaction {
   RedisCommand redactCommand(RedisCommand command) {
     List<Bytes> arguments = command.arguments();
     int bodyIndex = RedisScripts.findBodyIndex(command);
+    boolean script = command.name().startsWith("EVAL") || command.name().startsWith("FCALL");
     boolean paired = FIELD_WRITES.contains(command.name());
     List<Bytes> redacted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       boolean fieldValue = paired && index >= 2 && (arguments.size() - index) % 2 == 1;
       Bytes name = fieldValue ? arguments.get(index - 1) : findKeyName(command, index);
       Bytes argument = arguments.get(index);
+      if (script && index > 2 && isSecretArgument(arguments.get(index - 1), argument)) {
+        name = arguments.get(index - 1);
+      }
       redacted.add(index == bodyIndex ? redactScript(argument) : redactBytes(name, argument));
     }
     return new RedisCommand(command.name(), redacted);
   }
 
+  /** A script may take fields and values in pairs. A number there is as likely a limit or a TTL. */
+  private boolean isSecretArgument(Bytes previous, Bytes argument) {
+    return previous.length() <= MAX_FIELD_NAME_LENGTH
+        && redactor.isSecretField(previous.toUtf8())
+        && previous.toUtf8().indexOf(':') < 0
+        && argument.toUtf8().chars().anyMatch(Character::isLetter);
+  }
+
   /** Returns the name that a key gives to the argument at {@code index}, if that is its value. */
-  private static @Nullable Bytes findKeyName(RedisCommand command, int index) {
+  private @Nullable Bytes findKeyName(RedisCommand command, int index) {
     int keyIndex =
         switch (command.name()) {
           case "SET", "SETNX", "GETSET" -> index == 1 ? 0 : -1;
@@ -87,16 +99,23 @@ final class RedisRedaction {
   }
 
   /**
-   * Returns the segment of {@code key} that names its value: the first of {@code otp:7}, and the
-   * last of {@code user:7:pin}. Any other segment names an id, as in {@code balance:phone:7}.
+   * Returns the segment of {@code key} that names its value: the first of {@code otp:7}, the second
+   * of {@code auth:otp:7}, and the last of {@code user:7:pin}. Any other segment names an id, as in
+   * {@code balance:phone:7}.
    */
-  private static @Nullable Bytes findValueName(Bytes key) {
+  private @Nullable Bytes findValueName(Bytes key) {
     String[] segments = CodecStrings.decodeName(key).split(":", -1);
     String last = segments[segments.length - 1];
     if (segments.length == 2) {
       return Bytes.ofUtf8(segments[0]);
     }
-    return KeyPattern.inferPattern(last).equals(last) ? Bytes.ofUtf8(last) : null;
+    if (KeyPattern.inferPattern(last).equals(last)) {
+      return Bytes.ofUtf8(last);
+    }
+    int nameIndex = segments.length - 2;
+    return nameIndex > 0 && redactor.isOneTimeCodeKey(segments[nameIndex - 1], segments[nameIndex])
+        ? Bytes.ofUtf8(segments[nameIndex])
+        : null;
   }
 
   RedisValue redactReply(RedisRequest request, RedisValue reply) {
