@@ -122,8 +122,22 @@ public final class StoreNames {
             trace ->
                 new Trace(
                     trace.traceId(),
-                    trace.events().stream().map(event -> renameEvent(event, rename)).toList()))
+                    trace.events().stream()
+                        .map(event -> renameExampleEvent(event, rename))
+                        .toList()))
         .toList();
+  }
+
+  /**
+   * Keeps a target that holds the server's address, because 0.1.0 agents record it nowhere else.
+   */
+  private static Event renameExampleEvent(Event event, UnaryOperator<Resource> rename) {
+    Operation operation = event.operation();
+    Event renamed = renameEvent(event, rename);
+    return !renamed.operation().target().equals(operation.target())
+            && operation.target().contains("://" + ServerKey.of(operation) + "/")
+        ? renamed.withOperation(operation)
+        : renamed;
   }
 
   private static Event renameEvent(Event event, UnaryOperator<Resource> rename) {
