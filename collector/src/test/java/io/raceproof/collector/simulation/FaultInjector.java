@@ -107,7 +107,15 @@ final class FaultInjector {
             cluster.collectors.get(
                 (cluster.collectors.indexOf(collector) + 1) % cluster.collectors.size());
         crashCollector(collector, collector::installEmptyDisk).run();
-        yield toggleFault(peer.process::setPaused);
+        long startMicros = cluster.queue.getNowMicros();
+        peer.process.setPaused(true);
+        yield () -> {
+          peer.process.setPaused(false);
+          if (cluster.queue.getNowMicros() - startMicros
+              > SimulatedCluster.SETTINGS.horizon().toSeconds() * EventQueue.SECOND) {
+            cluster.history.doubleLossMicros.add(startMicros);
+          }
+        };
       }
       case COLLECTOR_PAUSE -> toggleFault(collector.process::setPaused);
       case COLLECTOR_CLOCK_JUMP ->

@@ -33,6 +33,10 @@ final class History {
   final Map<BatchId, SentBatch> batches = new LinkedHashMap<>();
   final List<Candidate> candidates = new ArrayList<>();
   final List<String> faults = new ArrayList<>();
+
+  /** When a disk was erased while a peer, the other holder, left for longer than the horizon. */
+  final List<Long> doubleLossMicros = new ArrayList<>();
+
   final List<String> violations = new ArrayList<>();
 
   /** Returns the keys of the candidates that lack no evidence. */

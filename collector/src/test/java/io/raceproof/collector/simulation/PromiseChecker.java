@@ -106,11 +106,19 @@ final class PromiseChecker {
   }
 
   void checkHistory(List<Workload.Race> races) {
-    races.forEach(this::checkRaceIsAnalyzed);
+    races.stream().filter(race -> !precedesDoubleLoss(race)).forEach(this::checkRaceIsAnalyzed);
     history.candidates.stream()
         .filter(candidate -> candidate.missingEvidence().isEmpty())
         .forEach(this::checkCandidateIsComplete);
     cluster.emitters.forEach(this::checkLossIsOpen);
+  }
+
+  /** The stated limit of durability: both copies of a batch left before its race was judged. */
+  private boolean precedesDoubleLoss(Workload.Race race) {
+    return history.doubleLossMicros.stream()
+        .anyMatch(
+            micros ->
+                race.startMicros() <= micros && micros < race.startMicros() + DEADLINE_MICROS);
   }
 
   private void checkRaceIsAnalyzed(Workload.Race race) {
@@ -314,9 +322,11 @@ final class PromiseChecker {
     }
   }
 
+  /** Collectors can probe the initial emitters before any fault, whether or not they report it. */
   private boolean isDeathObservable(SimulatedEmitter emitter) {
     return !emitter.hostVanished
-        && cluster.controller.hasReceivedProbeAnswer(emitter.origin.emitterId());
+        && (emitter.startMicros == EventQueue.START_MICROS
+            || cluster.controller.hasReceivedProbeAnswer(emitter.origin.emitterId()));
   }
 
   private boolean hasAlert(long emitterId) {

@@ -64,12 +64,8 @@ final class Simulation {
         endings.add(injector.startFault(fault));
         cluster.queue.runFor(cluster.queue.random.nextLong(MAX_FAULT_MICROS / faults.size()));
       }
-      // No promise covers a batch of which both copies are away for longer than the retention.
-      if (cluster.queue.random.nextInt(LONG_FAULT_PERIOD) == 0
-          && !faults.contains(Fault.EMPTY_DISK_AND_PAUSED_PEER)) {
+      if (cluster.queue.random.nextInt(LONG_FAULT_PERIOD) == 0) {
         cluster.queue.runFor(cluster.queue.random.nextLong(MAX_LONG_FAULT_MICROS));
-        // SETTLE_MICROS allows a slow disk to replay one retention, and the log may now hold five.
-        cluster.collectors.forEach(collector -> collector.replayDelayMicros /= 5);
       }
       endings.forEach(Runnable::run);
       cluster.queue.runFor(REPAIR_MICROS);

@@ -36,10 +36,11 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
       }
       List<Finding> findings =
           index.listObservations(conflict).stream().map(History.Observation::finding).toList();
-      boolean awaited = !index.followsWrongRetirement(conflict);
+      List<HistoryIndex.SentAccess> lateAccesses = index.listAwaitedLateAccesses(conflict);
       if (conflict.kind() != History.Conflict.Kind.RACY
-          && awaited
-          && (index.isIncomplete(conflict) || index.hasIncompleteWindow(conflict))) {
+          && (!lateAccesses.isEmpty()
+              || index.lacksAwaitedAccess(conflict)
+              || index.hasIncompleteWindow(conflict))) {
         findings.stream()
             .filter(finding -> VERDICTS.contains(finding.state()))
             .findFirst()
@@ -76,18 +77,13 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
                 + (findings.isEmpty() ? "has no finding" : "its finding disappeared"));
       } else if (index.isTimely(conflict)) {
         checkVerdict(conflict, findings);
-      } else if (awaited
-          && index.isIncomplete(conflict)
+      } else if (!lateAccesses.isEmpty()
           && findings.stream().noneMatch(finding -> namesDelayedBatch(finding, conflict))) {
         addViolation(
             Violation.Rule.LATE_BATCHES_ARE_NAMED,
             conflict,
             "has a late "
-                + index.listAccesses(conflict).stream()
-                    .filter(HistoryIndex.SentAccess::isLate)
-                    .map(access -> HistoryIndex.describeBatch(access.batch()))
-                    .findFirst()
-                    .orElseThrow()
+                + HistoryIndex.describeBatch(lateAccesses.get(0).batch())
                 + ", but "
                 + describeFinding(findings.get(findings.size() - 1)));
       }

@@ -135,7 +135,7 @@ public final class HistoryIndex {
 
   /**
    * Whether a listed emitter of the conflict's service lost or delayed the time between its
-   * accesses, even if it took no part in them.
+   * accesses, even if it took no part in them. A wrongly retired emitter does not count.
    */
   boolean hasIncompleteWindow(History.Conflict conflict) {
     long[] times =
@@ -149,6 +149,7 @@ public final class HistoryIndex {
         .filter(
             emitter ->
                 isOfService(emitter, conflict)
+                    && !emitter.wasWronglyRetired(conflict.startMicros(), conflict.endMicros())
                     && firstListedMicros.getOrDefault(
                             EmitterStatus.formatId(emitter.getOrigin().emitterId()), Long.MAX_VALUE)
                         < micros)
@@ -160,12 +161,25 @@ public final class HistoryIndex {
                             gap -> gap.allPatterns() || gap.patternIds().contains(patternId)));
   }
 
-  /**
-   * Whether an operator had told the cluster not to wait for an emitter of the conflict's service.
-   */
-  boolean followsWrongRetirement(History.Conflict conflict) {
+  /** Returns the late accesses of {@code conflict}, except those of wrongly retired emitters. */
+  List<SentAccess> listAwaitedLateAccesses(History.Conflict conflict) {
+    return listAccesses(conflict).stream()
+        .filter(SentAccess::isLate)
+        .filter(
+            access ->
+                streamWronglyRetired(conflict)
+                    .noneMatch(emitter -> emitter.getOrigin().equals(access.batch().origin())))
+        .toList();
+  }
+
+  /** Whether an access was never sent, and no wrongly retired emitter can have lost it. */
+  boolean lacksAwaitedAccess(History.Conflict conflict) {
+    return !wasSentWhole(conflict) && streamWronglyRetired(conflict).findAny().isEmpty();
+  }
+
+  private Stream<EmitterHistory> streamWronglyRetired(History.Conflict conflict) {
     return emitters.values().stream()
-        .anyMatch(
+        .filter(
             emitter ->
                 isOfService(emitter, conflict)
                     && emitter.wasWronglyRetired(conflict.startMicros(), conflict.endMicros()));

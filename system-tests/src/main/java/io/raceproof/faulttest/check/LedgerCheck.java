@@ -92,12 +92,10 @@ record LedgerCheck(HistoryIndex index, Consumer<Violation> violations) {
     WindowTimeline windows = new WindowTimeline(index.getHistory().statusSamples());
     Set<Long> reportedSeconds = new HashSet<>();
     index.getHistory().conflicts().stream()
-        .filter(conflict -> !index.followsWrongRetirement(conflict))
-        .flatMap(conflict -> index.listAccesses(conflict).stream())
+        .flatMap(conflict -> index.listAwaitedLateAccesses(conflict).stream())
         .filter(
             access ->
-                access.isLate()
-                    && windows.wasEverComplete(access.startMicros() / Micros.SECOND)
+                windows.wasEverComplete(access.startMicros() / Micros.SECOND)
                     && reportedSeconds.add(access.startMicros() / Micros.SECOND))
         .forEach(
             access ->

@@ -40,7 +40,7 @@ public final class PromiseChecker {
                         count.batch()
                             + " was acknowledged, and on "
                             + count.diskCount()
-                            + " disks after a power loss or a drain")));
+                            + " disks after a power loss, a drain or a repair")));
     history
         .leaks()
         .forEach(

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ClusterObserver implements AutoCloseable {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   private final Endpoints endpoints;
   private final Recorder recorder;

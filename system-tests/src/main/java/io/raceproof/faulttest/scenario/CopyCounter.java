@@ -31,7 +31,19 @@ final class CopyCounter {
   /** Records on how many of {@code nodes} each batch of {@code acknowledgements} is stored. */
   void countCopies(List<Recorder.Acknowledgement> acknowledgements, List<NodeProcess> nodes)
       throws IOException {
-    long sinceMicros = Math.max(diskLossMicros, Micros.readClock() - MAX_AGE_MICROS);
+    countCopiesSince(diskLossMicros, acknowledgements, nodes);
+  }
+
+  /** As {@link #countCopies}, but also for batches that lost a copy. All nodes must be ready. */
+  void countRestoredCopies(List<Recorder.Acknowledgement> acknowledgements, List<NodeProcess> nodes)
+      throws IOException {
+    countCopiesSince(0, acknowledgements, nodes);
+  }
+
+  private void countCopiesSince(
+      long startMicros, List<Recorder.Acknowledgement> acknowledgements, List<NodeProcess> nodes)
+      throws IOException {
+    long sinceMicros = Math.max(startMicros, Micros.readClock() - MAX_AGE_MICROS);
     List<Bytes> contents =
         acknowledgements.stream().map(Recorder.Acknowledgement::content).toList();
     List<Set<Bytes>> disks = new ArrayList<>();

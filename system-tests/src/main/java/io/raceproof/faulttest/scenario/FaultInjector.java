@@ -302,9 +302,16 @@ final class FaultInjector {
     stopForDiskLoss(node).restoreBackup();
   }
 
+  /** Once all nodes are ready again, the latest acknowledged batches must have two copies. */
   private NodeDisk stopForDiskLoss(NodeProcess node) {
     node.killProcess();
     copies.markDiskLoss();
+    List<Recorder.Acknowledgement> latest = clients.recorder().listRecentAcknowledgements();
+    finalSteps.add(
+        () -> {
+          copies.countRestoredCopies(latest, cluster.getCollectors());
+          return true;
+        });
     return node.getDisk();
   }
 

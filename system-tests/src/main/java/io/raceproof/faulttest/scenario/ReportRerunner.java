@@ -17,9 +17,11 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -132,16 +134,32 @@ public final class ReportRerunner {
     return count;
   }
 
-  /** A bundle replaces the words of an HTTP request by tokens of the same length. */
+  /**
+   * A bundle may hold tokens of header values and of the body's card number. The method, URI,
+   * header names and character classes must not change.
+   */
   private static Event maskRequestWords(Event event) {
     Operation operation = event.operation();
     if (operation.protocol() != Protocol.HTTP) {
       return event;
     }
-    String masked =
-        new String(operation.request().unwrap(), StandardCharsets.ISO_8859_1)
-            .replaceAll("\\p{Alnum}", "x");
+    RecordedRequest request = RecordedRequest.decode(operation.request());
+    List<HttpHeader> headers =
+        request.headers().stream()
+            .map(header -> new HttpHeader(header.name(), maskCharacters(header.value())))
+            .toList();
+    Bytes content = Bytes.ofUtf8(request.body().content().toUtf8().replaceAll("\\d{16}", "CARD"));
+    RecordedRequest masked =
+        new RecordedRequest(
+            request.method(),
+            request.uri(),
+            headers,
+            new HttpBody(request.body().capture(), content));
     return event.withOperation(
-        operation.withContent(Bytes.ofUtf8(masked), operation.response(), operation.seedHints()));
+        operation.withContent(masked.encode(), operation.response(), operation.seedHints()));
+  }
+
+  private static String maskCharacters(String text) {
+    return text.replaceAll("[a-z]", "a").replaceAll("[A-Z]", "A").replaceAll("\\d", "0");
   }
 }

@@ -4,14 +4,18 @@ import io.raceproof.faulttest.cluster.TestCluster;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.load.Clients;
+import io.raceproof.faulttest.load.ClusterObserver;
 import io.raceproof.faulttest.load.ServiceInstance;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /**
@@ -20,7 +24,7 @@ import java.util.regex.Pattern;
 record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceIds) {
   /** Kills {@code instance} so that no probe gets a reply. Its alert's command must retire it. */
   FaultInjector.FinalStep removeHost(ServiceInstance instance) throws IOException {
-    boolean registered = awaitLiveEmitters();
+    boolean registered = awaitLiveEmitters(instanceIds);
     long startMicros = Micros.readClock();
     cluster.getNetwork().silenceClientPort(clients.proxy().getProbePort(instance.getId()));
     instance.killProcess();
@@ -39,7 +43,11 @@ record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceI
                   TestCluster.RECOVERY_TIMEOUT, status -> findCommand(status, alert).isPresent())
               .flatMap(status -> findCommand(status, alert));
       boolean retired = command.isPresent() && cluster.runCommand(command.get().split(" "));
-      recordError(History.RosterError.Type.DEAD_BUT_LISTED, List.of(instance.getId()), startMicros);
+      recordError(
+          History.RosterError.Type.DEAD_BUT_LISTED,
+          List.of(instance.getId()),
+          startMicros,
+          Micros.readClock());
       instance.startAndAwait();
       return registered && retired;
     };
@@ -47,7 +55,7 @@ record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceI
 
   FaultInjector.FinalStep retireRunningInstance(String instanceId, boolean disconnected)
       throws IOException {
-    boolean registered = awaitLiveEmitters();
+    boolean registered = awaitLiveEmitters(instanceIds);
     if (disconnected) {
       clients.faults().disconnectInstance(instanceId);
     }
@@ -70,14 +78,32 @@ record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceI
       throws IOException {
     long startMicros = Micros.readClock();
     boolean succeeded = cluster.runCommand(arguments);
+    CompletableFuture<Long> revokedMicros =
+        CompletableFuture.supplyAsync(
+            () -> awaitRevocation(affectedIds), task -> new Thread(task, "revocation").start());
     return () -> {
-      boolean live = awaitLiveEmitters();
-      recordError(History.RosterError.Type.RUNNING_BUT_RETIRED, affectedIds, startMicros);
+      boolean live = awaitLiveEmitters(instanceIds);
+      long endMicros = Math.min(Micros.readClock(), revokedMicros.getNow(Long.MAX_VALUE));
+      recordError(
+          History.RosterError.Type.RUNNING_BUT_RETIRED, affectedIds, startMicros, endMicros);
       return succeeded && live;
     };
   }
 
-  private boolean awaitLiveEmitters() throws IOException {
+  /**
+   * Returns when {@code affectedIds} were live again, or {@link Long#MAX_VALUE} after a timeout.
+   */
+  private long awaitRevocation(List<String> affectedIds) {
+    try {
+      // A status request that is in flight may precede the retirement.
+      Polling.sleepMillis(ClusterObserver.REQUEST_TIMEOUT.toMillis());
+      return awaitLiveEmitters(affectedIds) ? Micros.readClock() : Long.MAX_VALUE;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean awaitLiveEmitters(List<String> expectedIds) throws IOException {
     return clients
         .observer()
         .awaitStatus(
@@ -87,17 +113,16 @@ record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceI
                     .filter(emitter -> emitter.state() == EmitterStatus.State.LIVE)
                     .map(EmitterStatus::instanceId)
                     .toList()
-                    .containsAll(instanceIds))
+                    .containsAll(expectedIds))
         .isPresent();
   }
 
   private void recordError(
-      History.RosterError.Type type, List<String> affectedIds, long startMicros) {
+      History.RosterError.Type type, List<String> affectedIds, long startMicros, long endMicros) {
     for (String instanceId : affectedIds) {
       clients
           .recorder()
-          .addRosterError(
-              new History.RosterError(type, instanceId, startMicros, Micros.readClock()));
+          .addRosterError(new History.RosterError(type, instanceId, startMicros, endMicros));
     }
   }
 

@@ -117,6 +117,16 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void rejectsReportDespiteLateEmitterIfAnOperatorRetiredOnlyItsSibling() {
+    arrivalMicros = toMicros(22);
+    observeFinding(8, FindingState.CONFIRMED, "");
+    rosterErrors.add(
+        new History.RosterError(
+            History.RosterError.Type.RUNNING_BUT_RETIRED, "idle", toMicros(-1), toMicros(22)));
+    assertThat(findBrokenRules()).contains(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+  }
+
+  @Test
   void requiresReportDespiteLateEmitterOfAnotherService() {
     idleEmitterService = "synthetic";
     idleArrivalMicros = toMicros(22);
