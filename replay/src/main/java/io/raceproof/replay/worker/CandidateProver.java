@@ -22,11 +22,13 @@ record CandidateProver(
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
   private static final int MAX_QUERY_COUNT = 6;
 
-  Verdict proveCandidate(Candidate candidate) {
+  /** Throws if the cluster did not answer a lookup, because an outage must not decide a verdict. */
+  Verdict proveCandidate(Candidate candidate) throws IOException {
     List<Event> borrowedEvents = new ArrayList<>();
     Set<OperationQuery> queries = new HashSet<>();
     while (true) {
       Verdict verdict = replay.apply(candidate.withEvents(borrowedEvents));
+      readers.checkLookups();
       // A minimized verdict already has its fetched evidence, as tokens.
       if (verdict instanceof Verdict.Confirmed confirmed
           && confirmed.minimizedCandidate() == null) {
@@ -44,12 +46,12 @@ record CandidateProver(
     }
   }
 
-  private List<Event> fetchEvents(OperationQuery query, Candidate candidate) {
+  private List<Event> fetchEvents(OperationQuery query, Candidate candidate) throws IOException {
     try {
       return operations.findOperations(query, candidate.witness().startMicros()).stream()
           .filter(event -> candidate.findTrace(event.position().traceId()).isEmpty())
           .toList();
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       LOGGER.warn("cannot fetch the events of {}: {}", query, e.toString());
       return List.of();
     }

@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ public final class CollectorReaders implements ReaderSource {
   private final Map<Set<Resource>, ReaderExamples> answers = new LinkedHashMap<>();
   private final Set<Resource> consultedKeys = new LinkedHashSet<>();
   private final Map<Long, Integer> ranksBySite = new TreeMap<>();
+  private @Nullable IOException lookupFailure;
 
   public CollectorReaders(CollectorDirectory collectors, Executor threads) {
     this.collectors = collectors;
@@ -68,6 +70,13 @@ public final class CollectorReaders implements ReaderSource {
         .traces();
   }
 
+  /** Throws the cause of the last failed lookup, if there was one. */
+  void checkLookups() throws IOException {
+    if (lookupFailure != null) {
+      throw lookupFailure;
+    }
+  }
+
   List<ReaderExamples> listAnswers() {
     return List.copyOf(answers.values());
   }
@@ -82,6 +91,7 @@ public final class CollectorReaders implements ReaderSource {
       offers.sort(Comparator.comparing(Offer::example, compareUsefulness(keys).reversed()));
       return readBestExamples(offers);
     } catch (IOException e) {
+      lookupFailure = e;
       throw new SandboxException(
           "the collectors did not supply the readers of the affected keys: " + e.getMessage(),
           "check the collectors with `raceproof status`, then run `raceproof retry`");

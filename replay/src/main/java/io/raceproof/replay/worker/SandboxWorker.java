@@ -205,6 +205,8 @@ public final class SandboxWorker implements AutoCloseable {
           Thread.sleep(RETRY_INTERVAL_MILLIS);
         }
       }
+    } catch (IOException e) {
+      LOGGER.warn("job {} will be retried after a failed lookup: {}", job.jobId(), e.getMessage());
     } finally {
       leasedJobIds.remove(job.jobId());
       idleSlots.addFirst(slot);

@@ -72,6 +72,16 @@ class CollectorReadersTest {
         .isInstanceOf(SandboxException.class);
   }
 
+  @Test
+  void failedLookupPreventsAVerdict() throws IOException {
+    CollectorReaders readers =
+        createReaders(new Holder(false, List.of(createExample(1, 1, UNREADABLE_TRACE_ID, 0))));
+    readers.checkLookups();
+
+    assertThatThrownBy(() -> readers.findReaders(KEYS)).isInstanceOf(SandboxException.class);
+    assertThatThrownBy(readers::checkLookups).isInstanceOf(IOException.class);
+  }
+
   private CollectorReaders createReaders(Holder... holders) {
     return new CollectorReaders(
         new CollectorDirectory() {
