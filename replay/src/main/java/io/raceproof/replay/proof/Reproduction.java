@@ -70,7 +70,8 @@ final class Reproduction {
             && (coldRun == null
                 || coldRun.doubt() != null
                 || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
-    return buildProof(judge, first, diagnosis, runner.executeForReport(schedule, needsRestart));
+    return runner.executeForReport(
+        schedule, needsRestart, run -> buildProof(judge, first, diagnosis, run));
   }
 
   private Schedule estimateProductionSchedule() {

@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
@@ -15,6 +16,7 @@ import io.raceproof.replay.schedule.Scheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Performs the runs of one plan, and checks that they can be trusted. Not thread-safe. */
@@ -69,15 +71,28 @@ final class Runner {
 
   /**
    * Performs the run that a report shows, on fresh processes if {@code cold}. Either way, no
-   * instance of a service with several keeps its process.
+   * instance of a service with several keeps its process. The experiments of {@code proofBuilder}
+   * use the processes of that run.
    */
-  RunResult executeForReport(Schedule schedule, boolean cold) throws IOException {
-    if (cold || reuse == ProcessReuse.NONE) {
+  Proof executeForReport(Schedule schedule, boolean cold, Function<RunResult, Proof> proofBuilder)
+      throws IOException {
+    if (cold && reuse == ProcessReuse.WARM) {
+      Runnable restoreWarmProcesses = context.testbed().substituteFreshProcesses();
+      try {
+        return proofBuilder.apply(execute(schedule, true));
+      } catch (SandboxException e) {
+        // The warm instances may have caused the failure.
+        throw new StateLeakException();
+      } finally {
+        restoreWarmProcesses.run();
+      }
+    }
+    if (reuse == ProcessReuse.NONE) {
       context.testbed().restartProcesses();
     } else {
       context.testbed().exchangeProcesses();
     }
-    return execute(schedule, true);
+    return proofBuilder.apply(execute(schedule, true));
   }
 
   /** Returns the exception for a result that state left in warm processes could explain. */

@@ -185,6 +185,21 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public Runnable substituteFreshProcesses() {
+    endRun();
+    Map<Origin, ServiceProcess> warm = pool.unassignUsedProcesses();
+    try {
+      restartProcesses();
+    } catch (SandboxException e) {
+      // A warm instance may hold an exclusive resource, such as a file lock.
+      SandboxLog.printLine("host", e);
+      warm.values().forEach(ServiceProcess::kill);
+      restartProcesses();
+    }
+    return () -> warm.forEach(pool::restoreAssignment);
+  }
+
+  @Override
   public void restartProcessesWithSpares() {
     try {
       restartProcesses(MachineLoad.countIdleCores());

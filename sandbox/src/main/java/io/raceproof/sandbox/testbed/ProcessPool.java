@@ -7,6 +7,7 @@ import io.raceproof.sandbox.testbed.ServiceProcess.State;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +92,34 @@ public final class ProcessPool {
             computeFreeBytes() / bytesPerSet);
     for (int setIndex = 1; setIndex < setCount; setIndex++) {
       launched.forEach(origin -> launchProcess(origin.service()));
+    }
+  }
+
+  /** Unassigns the used processes, which stay warm, and returns them by their former origins. */
+  synchronized Map<Origin, ServiceProcess> unassignUsedProcesses() {
+    Map<Origin, ServiceProcess> used = new HashMap<>();
+    for (ServiceProcess process : listAssignedProcesses()) {
+      if (process.getState() == State.USED) {
+        used.put(process.getOrigin(), process);
+        process.setOrigin(null);
+      }
+    }
+    return used;
+  }
+
+  /**
+   * Gives {@code origin} its {@code previous} process again, if that is alive and unassigned, and
+   * ends the substitute.
+   */
+  synchronized void restoreAssignment(Origin origin, ServiceProcess previous) {
+    if (previous.isAlive() && previous.getOrigin() == null) {
+      findProcess(origin)
+          .ifPresent(
+              substitute -> {
+                substitute.setOrigin(null);
+                substitute.kill();
+              });
+      previous.setOrigin(origin);
     }
   }
 

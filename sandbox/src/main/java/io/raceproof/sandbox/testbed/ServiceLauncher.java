@@ -32,6 +32,9 @@ final class ServiceLauncher {
           "-XX:-BytecodeVerificationRemote",
           // Pool sizes decide which tasks can overlap, so they must not depend on the machine.
           "-XX:ActiveProcessorCount=8",
+          // Registering these libraries' events initializes the flight recorder.
+          "-Dio.lettuce.core.jfr=false",
+          "-Dio.netty.jfr.enabled=false",
           // Native transports bypass the agent's redirection, and would reach nothing.
           "-Dio.netty.transport.noNative=true",
           "-Dio.grpc.netty.shaded.io.netty.transport.noNative=true");

@@ -47,6 +47,12 @@ public interface Testbed {
   /** Replaces the assigned processes with ones that have served no request. */
   void restartProcesses();
 
+  /**
+   * As {@link #restartProcesses}, but keeps the warm processes if fresh ones can start beside them.
+   * The returned action, run between runs, assigns them again.
+   */
+  Runnable substituteFreshProcesses();
+
   /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 
