@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.controller.state.StoredProof;
 import io.raceproof.protocol.cluster.NodeReport;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,9 @@ final class LeaseService implements ReplayQueue {
   private final LeaseTable leases = new LeaseTable();
   private final JobSelector selector;
 
+  /** By job id, the {@link ReplayJob#reportedProofs} of its running leases. */
+  private final Map<Long, Set<Long>> sentProofs = new HashMap<>();
+
   /** {@code report} is null unless {@code job} is a rerun. */
   private record LeasedJob(
       Job job,
@@ -54,10 +59,7 @@ final class LeaseService implements ReplayQueue {
               .map(report -> new StoredBundle(report.toFinding(), report.getProof()))
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
-          state.getReports().listReports().stream()
-              .filter(report -> !Collections.disjoint(report.getProof().services(), job.services()))
-              .flatMap(report -> report.listRedundantProofs().stream())
-              .toList());
+          listReportedProofs(state, job));
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
@@ -95,7 +97,11 @@ final class LeaseService implements ReplayQueue {
                 return Optional.empty();
               }
               leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
-              return Optional.of(LeasedJob.of(state, job));
+              LeasedJob lease = LeasedJob.of(state, job);
+              sentProofs
+                  .computeIfAbsent(job.id(), unused -> new HashSet<>())
+                  .addAll(lease.reportedProofs());
+              return Optional.of(lease);
             });
     return leased.isPresent() ? leased.get().readJob(access) : null;
   }
@@ -113,6 +119,11 @@ final class LeaseService implements ReplayQueue {
   @Override
   public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
       throws IOException {
+    if (verdict instanceof Verdict.Confirmed confirmed
+        && access.callLocked(state -> repeatsClosedReport(state, jobId, confirmed))) {
+      // The lease expires, and the next replay makes a complete proof.
+      return;
+    }
     Map<String, Long> fingerprints =
         access.callLocked(
             state -> {
@@ -152,6 +163,29 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
+  /** Whether the worker abridged its proof for a report that has since been closed or deleted. */
+  private boolean repeatsClosedReport(
+      ControllerState state, long jobId, Verdict.Confirmed confirmed) {
+    long hash = confirmed.proof().hashFinding();
+    return confirmed.minimizedCandidate() == null
+        && sentProofs.getOrDefault(jobId, Set.of()).contains(hash)
+        && state
+            .getJobs()
+            .findJob(jobId)
+            .filter(
+                job ->
+                    job.priority() != Priority.RERUN
+                        && !listReportedProofs(state, job).contains(hash))
+            .isPresent();
+  }
+
+  private static List<Long> listReportedProofs(ControllerState state, Job job) {
+    return state.getReports().listReports().stream()
+        .filter(report -> !Collections.disjoint(report.getProof().services(), job.services()))
+        .flatMap(report -> report.listRedundantProofs().stream())
+        .toList();
+  }
+
   void expireLeases() {
     Instant now = access.getTime();
     access.runLocked(
@@ -167,6 +201,7 @@ final class LeaseService implements ReplayQueue {
                                 : DOWN_WORKER_TIMEOUT)
                         .isBefore(now),
                 now));
+    access.runLocked(state -> sentProofs.keySet().retainAll(leases.listLeasedJobIds()));
   }
 
   /** Returns the findings whose replays keep losing their workers. The caller holds the lock. */

@@ -5,6 +5,7 @@ import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -331,6 +332,23 @@ class ReplaySchedulingTest {
         Samples.createCandidate(untested, Samples.SERVICE, "build-1", /* rootEndpointId= */ 2));
 
     assertThat(leaseWitness()).isEqualTo(untested);
+  }
+
+  @Test
+  void abridgedProofDoesNotRecreateADeletedReport() throws IOException {
+    leader.replayWitness(createAnomaly(1), Samples.createConfirmed("cause"));
+    String reportId = leader.getOnlyFinding().id();
+    leader.submitWitness(createAnomaly(2));
+    ReplayJob job = leader.leaseJob();
+    leader.getService(FindingStore.class).deleteFinding(reportId);
+    leader.completeJob(job, Samples.createConfirmed("cause"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.PENDING);
+
+    leader.advanceSeconds(11);
+    ReplayJob repeated = leader.leaseJob();
+    assertThat(repeated.reportedProofs()).isEmpty();
+    leader.completeJob(repeated, Samples.createConfirmed("cause"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
   }
 
   private static Witness createAnomalyOnSites(long patternId, Signature sites) {

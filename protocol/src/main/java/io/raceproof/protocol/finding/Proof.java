@@ -72,6 +72,11 @@ public record Proof(
         .toList();
   }
 
+  /** See {@link Diagnosis#hashProof}. */
+  public long hashFinding() {
+    return diagnosis.hashProof(listEndpoints(), evidence);
+  }
+
   /** Returns the services that ran, starting with those whose steps are part of the harm. */
   public List<String> listServices() {
     return Stream.concat(

@@ -34,7 +34,7 @@ public record ProvenCauses(List<Long> hashes) {
 
   /** Whether the controller has an equivalent proof, and so will not store this one. */
   public boolean isReported(Proof proof) {
-    return hashes.contains(proof.diagnosis().hashProof(proof.listEndpoints(), proof.evidence()));
+    return hashes.contains(proof.hashFinding());
   }
 
   boolean containsAll(Diagnosis diagnosis, Collection<Origin> origins) {

@@ -52,6 +52,26 @@ class ProcessReuseIT {
   }
 
   @Test
+  void warmProcessOutlivesAProofAndAReportedProofNeedsNoOther() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(STOCK);
+    ProcessPool pool = fixture.getTestbed().getProcessPool();
+    Candidate candidate = recordRace(fixture, "/sell");
+    var first = (Verdict.Confirmed) proveCandidate(fixture, candidate, ProvenCauses.NONE).verdict;
+    ServiceProcess warm = pool.getProcess(STOCK);
+
+    assertThat(proveCandidate(fixture, candidate, ProvenCauses.NONE).startCount).isOne();
+    assertThat(pool.listProcesses(ServiceProcess::isAlive)).containsExactly(warm);
+
+    Result reported =
+        proveCandidate(
+            fixture,
+            candidate,
+            ProvenCauses.NONE.withReportedProofs(List.of(first.proof().hashFinding())));
+    assertThat(reported.verdict).isInstanceOf(Verdict.Confirmed.class);
+    assertThat(reported.startCount).isZero();
+  }
+
+  @Test
   void serviceWithASequenceNeedsNoRestartPerRun() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(STOCK);
     Result atomic =
