@@ -77,8 +77,10 @@ abstract class BrokerContract extends ServiceFixture {
                 event ->
                     event.operation().request().toUtf8() + event.operation().seedHints().toUtf8())
             .collect(Collectors.joining());
+    // Minimization may replace the name "card" by a token of equal length.
     assertThat(recorded)
-        .contains("card=", "Authorization")
+        .containsPattern("[a-z]{4}=\\d{16}")
+        .contains("Authorization")
         .doesNotContain("4111111111111111", "opensesame");
     assertThat(
             getExitStatus("replay", bundle, "--config", writeConfiguration("raceproof", Map.of())))
