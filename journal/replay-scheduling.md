@@ -78,6 +78,22 @@ long rolling restart, and eight in another run, because they were deferred for o
 finding, and an outage of the controller does not count toward the 60 s. That was not enough: on starved CPUs, two more runs lost 9 and about
 150 findings. A class that waits only for an assembly now pins the log for as long as that takes. Only a queue limit sheds.
 
+## Repeated work
+
+Once a proof took ten times as long as a refutation, a share of the leases no longer meant a share of the time. Ids made of words also give one pair of sites several
+key patterns, and so several signatures, each of which was proven as a new anomaly. [Sandbox speed](sandbox-speed.md#changes) has the gain.
+
+| Job | Treatment |
+|---|---|
+| Its sites are being replayed | It waits, as a job of the same signature already did |
+| Its sites have a report of high severity | One lease in 64, and any idle slot. A low report's jobs keep their priority, because they may raise it |
+| Its sites and class were replayed on another key pattern in the last 2 minutes | It is a repeated anomaly |
+| Its pair of root endpoints was replayed in the last 2 minutes | It follows other pairs of equal priority |
+| It is a straggler, but its worker has just made a proof in normal time | Its backup takes only an idle slot |
+
+No job is dropped: another key pattern may need its own suppression, and another signature of two endpoints may be another bug.
+Excluding all jobs of a running pair of endpoints was rejected, because two checkouts have dozens of signatures.
+
 ## Leases
 
 Replicating leases would cost a Raft write per renewal. They live in the leader's memory instead. A new leader learns of running

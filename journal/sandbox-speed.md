@@ -120,3 +120,49 @@ With class archives, three of three PostgreSQL fleet runs had a service JVM cras
 its frame had a SIGSEGV in `check_shared_class_file_load_hook`, where the JVM rereads an archived class for an agent. pgJDBC has
 a class that exists only under `META-INF/versions`. With versioned classes left out of the list, the next run used its
 archive, had no crash and found 9 of 9. The worker's own JDK decides which versions count, so a class for a newer JDK can still be archived.
+
+## Third pass: after the oracle by experiment
+
+A refutation now takes 9 to 17 runs, a proof 35 to 75 with its minimization, and one benign cache-miss counter about 400.
+
+### Profile
+
+Stack samples of the hosts' main threads, 10 per second, on `bin/fleet verify --services 12 --seconds 20` with 12 rows, on 8 cores of a machine at a load average of 50-90.
+
+| Share of slot time | Work |
+|---|---|
+| 66% | Runs. 31% waits for a busy thread, 17% for the next gate, and 12% reads procfs |
+| 28% | Process starts |
+| 38%, within the above | The oracle's experiments. Masking noise takes 24% |
+| 16%, within the above | Minimization |
+| 13%, within the above | Plans with workflows or further actors |
+
+The busy thread was guessed to be a JIT compiler, but was one in only 18% of those waits. In the services' request threads, half of the samples
+opened the first Redis connection, and 29% were class loading. A fresh process thus costs much more than its start.
+
+### Changes
+
+| Change | Own gain |
+|---|---|
+| A minimization trial runs only the proven plan, and its schedule first | For two actors, 6 runs fewer per trial, plus the earlier plans and schedules. With the kept warm processes, 7.5-9.3 s per proof became 5.3-5.8 s |
+| A proof that equals a report's ends after one repetition | 5 runs fewer, and no start even if another worker made the report. Not timed |
+| [First replays before repeated work](replay-scheduling.md#repeated-work) | Proofs per bug found fell from 1.33-1.41 to 1.14-1.24 |
+| Warm processes survive the fresh reproduction, and Lettuce and Netty register no flight recorder events | One side-by-side run of 6 bugs at a load average of 130-220: 3.3 to 2.0 s per minimization trial, and 20.9 to 17.6 s per proof. The slowest report was later, 86 instead of 79 s |
+
+All together, alternating on a 32-core virtual machine whose host was contended (690-1,190 s of vCPU wait per run), with
+`bin/fleet verify --seconds 20 --timeout 40`:
+
+| Build | Bugs reported at the timeout, of 34 | Jobs completed | False reports |
+|---|---|---|---|
+| 8231545 | 15, 17, 23 | 58, 65, 80 | 0 |
+| With the changes | 21, 25, 29 | 79, 84, 109 | 0 |
+
+Contention fell from run to run, which favours the second row. Release 0.1.0 reported its 29 bugs in 30 s on an uncontended machine, so the regression is not undone.
+
+### Not solved
+
+- Refutations averaged 0.7 process starts, because each of 16 slots starts each service itself. Processes could start while a worker is idle, but
+  only after their stores' identities and start-up replies are known.
+- A spare for the fresh reproduction was not built. It saves no CPU, and a starting service writes to the stores of the running experiment.
+- A stored process id is not masked, because no repetition changes it. The fresh reproduction then differs, and every run gets fresh processes: 17 to 67 starts and up to 104 s for one inconclusive job.
+- A changed build still replaces its slot's whole host, because the overlay mounts keep the old file.
