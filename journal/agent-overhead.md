@@ -179,3 +179,27 @@ not pay for the budget. The hand-off and the repeated documents were not measure
 On 20 KB, redaction was 87% of the emitter thread's Java samples, and half of that went to 16-digit hexadecimal ids. Skipping those
 cut one 521-byte cart from 5.9 to 2.4 µs in a loop. Flat per-request state and flat encoding were not built: on small bodies no
 method has over 3% of the agent's samples, so only that redesign can reach the target.
+
+## Back to the cost of 0.1.0
+
+Seven variants took turns in three runs of `bin/bench agent --warmup-seconds 60 --rounds 7 --compare ...` on an otherwise idle machine with a contended
+host. Nearly all JIT compilers were still active, and no event was lost. Each cell has the added µs per request and, in parentheses, the emitter threads' mean,
+which is far less noisy. The redaction changes are in redaction-speed.md.
+
+| Build | Small bodies | 20 KB | Own gain on the emitter's threads |
+|---|---|---|---|
+| Before (4832c88) | 106, 140, 111 (78, 83, 65) | 1,053, 1,034, 903 (917, 866, 788) | |
+| Tables and words (c818035) | 83, 114, 89 (68, 68, 59) | 891, 790, 783 (700, 654, 631) | 10 and 196 |
+| A repeated container is scanned once (ebc515b) | 91, 128, 122 (64, 69, 57) | 665, 524, 599 (495, 471, 432) | 2 and 195 |
+| Headers are read once, and no monitor is inflated (eb4ccf5) | 76, 84, 90 (59, 60, 52) | 728, 593, 573 (494, 450, 416) | 6 and 13 |
+| 0.1.0 | 107, 82, 73 (49, 47, 41) | 679, 669, 555 (516, 516, 483) | |
+| OpenTelemetry | 76, 89, 68 (25, 24, 19) | 144, 180, 154 (39, 36, 34) | |
+
+The totals now equal those of 0.1.0 within the noise. On small bodies the emitter still takes 11 µs more, and the added p99 is 2.2 to 2.6 ms against 1.1 to 1.5.
+The container's gain needs a service that stores or forwards what it received, and is off when field names are configured.
+
+The profile showed `malloc` under `Object.hashCode`: a balance entered a hash set while it was locked, and HotSpot inflates a locked object's monitor
+to store its first identity hash. With a hash field, `tryReserveBytes` fell from 0.9% to 0.1% of the process's samples. Wrapping header maps had stopped
+paying once the budget iterated over them, so that code is deleted.
+
+Half of OpenTelemetry is about 39 µs, which is less than the emitter's threads alone. Flat encoding and flat per-request state are still not built.
