@@ -134,12 +134,12 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                 Phrases.describeEnding(comparison, replaced) + " although both are accepted",
                 "Both clients are told that they succeeded, and the store keeps only one result."));
       }
-      if (replacesGeneratedId(refusal)) {
+      if (replacesGeneratedId(refusal) || orphansRecord(refusal)) {
         return Optional.of(
             createViolation(
                 refusal.listCheckedCells(),
                 "each is given an id of its own, and only one is stored",
-                "One client holds an id that the store no longer has."));
+                "One request's result refers to a claim that the other has replaced."));
       }
     }
     return Optional.empty();
@@ -285,7 +285,18 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
     return Optional.empty();
   }
 
-  Violation createViolation(List<Cell> cells, String ending, String consequence) {
+  /** Whether the claim is a random id, and a permanent record still refers to the one that was replaced. */
+private boolean orphansRecord(Refusal refusal) {
+ Observer observer = comparison.getObserver();
+ Observation first = observer.observeRaw(refusal.before().getSubject());
+ Observation suspect = observer.observeRaw(comparison.getSuspect().getSubject());
+ List<Cell> generated = refusal.listCheckedCells().stream().filter(cell -> cell.element() == null && Objects.toString(refusal.before().getValue(cell), "").contains(Tokens.NOISE)).toList();
+ Predicate<Cell> orphaned = cell -> suspect.getFinalState().entries().stream().filter(entry -> !entry.expiring() && entry.value().shape() != StoredValue.Shape.SEQUENCE)
+    .anyMatch(entry -> (entry.key().key() + DisplayText.describeValue(entry.value())).contains(Objects.toString(first.getValue(cell))));
+ return generated.stream().anyMatch(cell -> comparison.streamActors().allMatch(actor -> suspect.isWrittenBy(cell, actor)) && !suspect.agreesOn(cell, first) && orphaned.test(cell) && !observer.dependsOnClock(first.getSubject(), cell)) && refusal.dependsOn(generated);
+}
+
+Violation createViolation(List<Cell> cells, String ending, String consequence) {
     List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
     return new Violation(
             Violation.Kind.DOUBLE_WIN,
