@@ -22,29 +22,20 @@ import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
 import io.raceproof.oracle.harm.Violation;
-import io.raceproof.oracle.harm.WorkCounts;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  * the order of the evidence. Not thread-safe.
  */
 public final class HarmOracle {
-  private static final int MAX_REPAIRED_KEY_COUNT = 3;
 
   private final Context context;
   private final List<InvariantEvaluator> invariants;
@@ -187,13 +177,13 @@ public final class HarmOracle {
   }
 
   private Judgment judgeComparison(Comparison comparison) {
-    List<String> healings = new ArrayList<>();
+    BenignDifferences benign = new BenignDifferences(context);
     Optional<Judgment> reversal =
         compareWithIssueOrder(
                 comparison.getSuspect().getSubject(), context.observer()::observeMasked)
             .flatMap(
                 ordered ->
-                    findReversal(ordered, healings)
+                    findReversal(ordered, benign)
                         .map(violation -> judgeViolation(ordered, violation)));
     if (reversal.isPresent()
         && (comparison.matchesReference() || comparison.listFullRuns().size() == 1)) {
@@ -201,7 +191,7 @@ public final class HarmOracle {
     }
     // An outcome that no order at all explains is named by its cycle.
     return Stream.concat(
-            findViolation(comparison, healings)
+            findViolation(comparison, benign)
                 .map(violation -> judgeViolation(comparison, violation))
                 .stream(),
             reversal.stream())
@@ -211,7 +201,7 @@ public final class HarmOracle {
               // One open question decides the trial, unless a later run confirms a harm.
               Judgment remainder =
                   openQuestion == null || comparison.matchesReference()
-                      ? judgeRemainder(comparison, healings)
+                      ? benign.judgeRemainder(comparison)
                       : openQuestion;
               openQuestion =
                   remainder instanceof Judgment.Undecided question ? question : openQuestion;
@@ -219,37 +209,36 @@ public final class HarmOracle {
             });
   }
 
-  private Optional<Violation> findViolation(Comparison comparison, List<String> healings) {
+  private Optional<Violation> findViolation(Comparison comparison, BenignDifferences benign) {
     Optional<Violation> declared =
         new Effects(comparison).findViolation().or(() -> findBrokenInvariant(comparison));
     if (declared.isPresent()) {
       return declared;
     }
-    removeHarmlessDifferences(comparison, healings);
+    benign.removeHarmlessDifferences(comparison);
     return new DoubleWins(comparison, Refusal.listEscaped(comparison))
         .findViolation()
         .or(new DerivedWrites(comparison)::findDuplicateAllocation)
         .or(
             () ->
-                findLasting(
+                benign.findLasting(
                     comparison,
                     () ->
                         new LostWrites(comparison)
                             .findViolation()
                             .or(new WriteCycles(comparison)::findViolation)
-                            .or(new DerivedWrites(comparison)::findViolation),
-                    healings))
+                            .or(new DerivedWrites(comparison)::findViolation)))
         .or(() -> findDecisiveDifference(comparison));
   }
 
-  private Optional<Violation> findReversal(Comparison ordered, List<String> healings) {
+  private Optional<Violation> findReversal(Comparison ordered, BenignDifferences benign) {
     List<Integer> order = context.trial().issueOrder();
     Reversals reversals = new Reversals(ordered, order.get(0), order.get(1));
     if (reversals.findViolation().isEmpty()) {
       return Optional.empty();
     }
-    removeHarmlessDifferences(ordered, healings);
-    return findLasting(ordered, reversals::findViolation, healings);
+    benign.removeHarmlessDifferences(ordered);
+    return benign.findLasting(ordered, reversals::findViolation);
   }
 
   private Optional<Violation> findBrokenInvariant(Comparison comparison) {
@@ -258,64 +247,13 @@ public final class HarmOracle {
         .findFirst();
   }
 
-  private void removeHarmlessDifferences(Comparison comparison, List<String> healings) {
-    Healing healing = new Healing(comparison);
-    Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
-    conditions.put(
-        "%s is declared as bookkeeping",
-        cell -> context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING));
-    conditions.put(
-        "%s expires within max_staleness",
-        cell -> !isBusiness(cell) && healing.expiresInTime(cell));
-    conditions.put(
-        "The consumers of %s tolerate its different messages",
-        cell -> !isBusiness(cell) && healing.isHandledMessage(cell));
-    conditions.forEach(
-        (reason, condition) -> {
-          comparison.listDifferences(comparison.findNearestReference()).stream()
-              .filter(condition)
-              .findFirst()
-              .ifPresent(cell -> healings.add(reason.formatted(cell.getKey().key())));
-          comparison.removeDifferences(condition);
-        });
-  }
-
-  /** Repeats {@code search} until it finds a violation that nothing repairs. */
-  private Optional<Violation> findLasting(
-      Comparison comparison, Supplier<Optional<Violation>> search, List<String> healings) {
-    Optional<Violation> violation = search.get();
-    while (violation.isPresent()
-        && violation.get().consequence() == null
-        && removeRepairedKey(comparison, violation.get().cells(), healings)) {
-      comparison.removeDifferences(violation.get().cells()::contains);
-      violation = search.get();
-    }
-    return violation;
-  }
-
-  private boolean removeRepairedKey(
-      Comparison comparison, List<Cell> cells, List<String> healings) {
-    Set<Resource> keys = new HashSet<>();
-    for (Cell cell : cells.stream().noneMatch(this::isBusiness) ? cells : List.<Cell>of()) {
-      Optional<String> repair =
-          cell.isState() && keys.size() < MAX_REPAIRED_KEY_COUNT && keys.add(cell.getKey())
-              ? new Healing(comparison).findRepair(cell)
-              : Optional.empty();
-      if (repair.isPresent()) {
-        healings.add(repair.get());
-        return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
-      }
-    }
-    return false;
-  }
-
   /** Any difference is a harm if it is declared to matter, or changes what a probe decides. */
   private Optional<Violation> findDecisiveDifference(Comparison comparison) {
     if (comparison.matchesReference()
         || new DoubleWins(comparison, Refusal.listEscaped(comparison)).isLimitedInTime()) {
       return Optional.empty();
     }
-    List<Cell> business = comparison.findEvidence(this::isBusiness);
+    List<Cell> business = comparison.findEvidence(context::isBusiness);
     List<Cell> cells = business.isEmpty() ? comparison.findEvidence(Cell::isState) : business;
     DependencyGraph graph = comparison.getGraph();
     List<Edge> reads = graph.findAntiDependencies(cells);
@@ -347,7 +285,7 @@ public final class HarmOracle {
           Remedies.declareInvariant(comparison));
     }
     boolean business =
-        found.cells().stream().anyMatch(this::isBusiness)
+        found.cells().stream().anyMatch(context::isBusiness)
             && found.cells().stream().allMatch(Cell::isState)
             && !found.edges().isEmpty();
     Judgment.Undecided doubt =
@@ -371,7 +309,7 @@ public final class HarmOracle {
             ? Optional.empty()
             : found.cells().stream()
                 .filter(Cell::isState)
-                .limit(MAX_REPAIRED_KEY_COUNT)
+                .limit(BenignDifferences.MAX_REPAIRED_KEY_COUNT)
                 .flatMap(cell -> new Healing(comparison).findUntestedJob(cell).stream())
                 .findFirst();
     if (job.isPresent()) {
@@ -385,51 +323,5 @@ public final class HarmOracle {
     harmedCells.put(comparison.getSuspect().getSubject(), found.cells());
     return new Attribution(comparison, consequence.map(found::withConsequence).orElse(found))
         .createJudgment();
-  }
-
-  /** Judges a run in which no evidence confirms a harm. */
-  private Judgment judgeRemainder(Comparison comparison, List<String> healings) {
-    DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
-    if (wins.isLimitedInTime() && wins.isAnswered()) {
-      return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
-    }
-    Observation nearest = comparison.findNearestReference();
-    List<Cell> cells = comparison.listDifferences(nearest);
-    List<Cell> open =
-        cells.stream().filter(cell -> !new WorkCounts(comparison).countsWork(cell)).toList();
-    if (!open.isEmpty() && removeRepairedKey(comparison, open, healings)) {
-      return judgeRemainder(comparison, healings);
-    }
-    if (!open.isEmpty()) {
-      Cell cell =
-          Collections.min(
-              open,
-              Comparator.comparing(Cell::isState)
-                  .thenComparing(each -> !comparison.getInputs().belongsToEntity(each)));
-      return new Judgment.Undecided(
-          Phrases.describeEnding(comparison, List.of(cell))
-              + ", and no experiment shows whether that matters",
-          Remedies.declareCell(comparison, cell));
-    }
-    if (healings.isEmpty()
-        && wins.isAnswered()
-        && wins.areCompeting()
-        && wins.refusals().size() == comparison.listFullRuns().size()) {
-      return new Judgment.Undecided(
-          "Two different requests both pass a check that refuses one of them in any serial order, and the stores do not show it",
-          Remedies.declareInvariant(comparison));
-    }
-    cells.stream()
-        .findFirst()
-        .ifPresent(
-            cell ->
-                healings.add(
-                    Phrases.describeCell(cell)
-                        + " only records work that really ran, and decides nothing"));
-    return healings.isEmpty() ? new Judgment.Harmless() : new Judgment.Benign(healings.get(0));
-  }
-
-  private boolean isBusiness(Cell cell) {
-    return context.isDeclared(cell, ResourceDeclaration.Kind.BUSINESS);
   }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  * zstd-compressed JSON array of these.
  */
 record RecordedFlow(String name, Expectation expectation, TrialRecord trial) {
-  private static final String LOG_MARKER = " - trial ";
+  private static final String LOG_MARKER = "Laboratory - trial ";
   private static final List<String> VERDICT_PRECEDENCE =
       List.of("HIGH", "LOW", "Inconclusive", "Benign", "Refuted");
 
@@ -38,7 +39,7 @@ record RecordedFlow(String name, Expectation expectation, TrialRecord trial) {
 
   /**
    * Writes a corpus file. The arguments are a sandbox log, a file with one line {@code NAME
-   * KEY_PART EXPECTATION} for each flow, and the output file.
+   * KEY_REGEX EXPECTATION} for each flow, and the output file.
    */
   public static void main(String[] arguments) throws IOException {
     List<TrialRecord> trials;
@@ -54,7 +55,8 @@ record RecordedFlow(String name, Expectation expectation, TrialRecord trial) {
     for (String line : Files.readAllLines(Path.of(arguments[1]))) {
       String[] columns = line.split("\\s+", -1);
       trials.stream()
-          .filter(trial -> trial.trial().contested().key().contains(columns[1]))
+          .filter(
+              trial -> Pattern.compile(columns[1]).matcher(trial.trial().contested().key()).find())
           .min(
               Comparator.<TrialRecord>comparingInt(
                       trial -> VERDICT_PRECEDENCE.indexOf(trial.verdict().split(" ", 2)[0]))

@@ -13,8 +13,10 @@ import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashSet;
@@ -285,18 +287,43 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
     return Optional.empty();
   }
 
-  /** Whether the claim is a random id, and a permanent record still refers to the one that was replaced. */
-private boolean orphansRecord(Refusal refusal) {
- Observer observer = comparison.getObserver();
- Observation first = observer.observeRaw(refusal.before().getSubject());
- Observation suspect = observer.observeRaw(comparison.getSuspect().getSubject());
- List<Cell> generated = refusal.listCheckedCells().stream().filter(cell -> cell.element() == null && Objects.toString(refusal.before().getValue(cell), "").contains(Tokens.NOISE)).toList();
- Predicate<Cell> orphaned = cell -> suspect.getFinalState().entries().stream().filter(entry -> !entry.expiring() && entry.value().shape() != StoredValue.Shape.SEQUENCE)
-    .anyMatch(entry -> (entry.key().key() + DisplayText.describeValue(entry.value())).contains(Objects.toString(first.getValue(cell))));
- return generated.stream().anyMatch(cell -> comparison.streamActors().allMatch(actor -> suspect.isWrittenBy(cell, actor)) && !suspect.agreesOn(cell, first) && orphaned.test(cell) && !observer.dependsOnClock(first.getSubject(), cell)) && refusal.dependsOn(generated);
-}
+  /**
+   * Whether the claim is a random id, and a permanent record still refers to the one that was
+   * replaced.
+   */
+  private boolean orphansRecord(Refusal refusal) {
+    Observer observer = comparison.getObserver();
+    Observation first = observer.observeRaw(refusal.before().getSubject());
+    Observation suspect = observer.observeRaw(comparison.getSuspect().getSubject());
+    List<Cell> generated =
+        refusal.listCheckedCells().stream()
+            .filter(
+                cell ->
+                    cell.element() == null
+                        && Objects.toString(refusal.before().getValue(cell), "")
+                            .contains(Tokens.NOISE))
+            .toList();
+    Predicate<Cell> orphaned =
+        cell ->
+            suspect.getFinalState().entries().stream()
+                .filter(
+                    entry ->
+                        !entry.expiring() && entry.value().shape() != StoredValue.Shape.SEQUENCE)
+                .anyMatch(
+                    entry ->
+                        (entry.key().key() + DisplayText.describeValue(entry.value()))
+                            .contains(Objects.toString(first.getValue(cell))));
+    return generated.stream()
+            .anyMatch(
+                cell ->
+                    comparison.streamActors().allMatch(actor -> suspect.isWrittenBy(cell, actor))
+                        && !suspect.agreesOn(cell, first)
+                        && orphaned.test(cell)
+                        && !observer.dependsOnClock(first.getSubject(), cell))
+        && refusal.dependsOn(generated);
+  }
 
-Violation createViolation(List<Cell> cells, String ending, String consequence) {
+  Violation createViolation(List<Cell> cells, String ending, String consequence) {
     List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
     return new Violation(
             Violation.Kind.DOUBLE_WIN,

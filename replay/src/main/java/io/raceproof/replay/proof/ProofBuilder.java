@@ -194,6 +194,10 @@ final class ProofBuilder {
 
   private List<String> listDistinguishingKeys(List<Run> references) {
     StoreState actual = suspect.run().finalState();
+    Set<String> namedKeys =
+        certificate.differences().stream()
+            .map(Certificate.Difference::name)
+            .collect(Collectors.toSet());
     Stream<String> differing =
         references.stream()
             .map(Run::finalState)
@@ -203,7 +207,9 @@ final class ProofBuilder {
                         .map(StoreState.Entry::key)
                         .filter(key -> !expected.findValue(key).equals(actual.findValue(key))))
             .map(Resource::key);
-    return Stream.concat(listStoredResources().stream(), differing.map(GeneratedKeys::maskText))
+    return Stream.concat(
+            listStoredResources().stream(),
+            differing.filter(namedKeys::contains).map(GeneratedKeys::maskText))
         .distinct()
         .limit(MAX_STATE_KEY_COUNT)
         .toList();

@@ -1,0 +1,132 @@
+package io.raceproof.oracle;
+
+import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Context;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.harm.DoubleWins;
+import io.raceproof.oracle.harm.Refusal;
+import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.harm.Violation;
+import io.raceproof.oracle.harm.WorkCounts;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.Resource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Removes the differences of one suspect run that have no lasting consequence, and remembers why.
+ * Not thread-safe.
+ */
+final class BenignDifferences {
+  static final int MAX_REPAIRED_KEY_COUNT = 3;
+
+  private final Context context;
+  private final List<String> reasons = new ArrayList<>();
+
+  BenignDifferences(Context context) {
+    this.context = context;
+  }
+
+  void removeHarmlessDifferences(Comparison comparison) {
+    Healing healing = new Healing(comparison);
+    Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
+    conditions.put(
+        "%s is declared as bookkeeping",
+        cell -> context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING));
+    conditions.put(
+        "%s expires within max_staleness",
+        cell -> !context.isBusiness(cell) && healing.expiresInTime(cell));
+    conditions.put(
+        "The consumers of %s tolerate its different messages",
+        cell -> !context.isBusiness(cell) && healing.isHandledMessage(cell));
+    conditions.forEach(
+        (reason, condition) -> {
+          comparison.listDifferences(comparison.findNearestReference()).stream()
+              .filter(condition)
+              .findFirst()
+              .ifPresent(cell -> reasons.add(reason.formatted(cell.getKey().key())));
+          comparison.removeDifferences(condition);
+        });
+  }
+
+  /** Repeats {@code search} until it finds a violation that nothing repairs. */
+  Optional<Violation> findLasting(Comparison comparison, Supplier<Optional<Violation>> search) {
+    Optional<Violation> violation = search.get();
+    while (violation.isPresent()
+        && violation.get().consequence() == null
+        && removeRepairedKey(comparison, violation.get().cells())) {
+      comparison.removeDifferences(violation.get().cells()::contains);
+      violation = search.get();
+    }
+    return violation;
+  }
+
+  private boolean removeRepairedKey(Comparison comparison, List<Cell> cells) {
+    Set<Resource> keys = new HashSet<>();
+    for (Cell cell : cells.stream().noneMatch(context::isBusiness) ? cells : List.<Cell>of()) {
+      Optional<String> repair =
+          cell.isState() && keys.size() < MAX_REPAIRED_KEY_COUNT && keys.add(cell.getKey())
+              ? new Healing(comparison).findRepair(cell)
+              : Optional.empty();
+      if (repair.isPresent()) {
+        reasons.add(repair.get());
+        return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
+      }
+    }
+    return false;
+  }
+
+  /** Judges a run in which no evidence confirms a harm. */
+  Judgment judgeRemainder(Comparison comparison) {
+    DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
+    if (wins.isLimitedInTime() && wins.isAnswered()) {
+      return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
+    }
+    Observation nearest = comparison.findNearestReference();
+    List<Cell> cells = comparison.listDifferences(nearest);
+    List<Cell> open =
+        cells.stream().filter(cell -> !new WorkCounts(comparison).countsWork(cell)).toList();
+    if (!open.isEmpty() && removeRepairedKey(comparison, open)) {
+      return judgeRemainder(comparison);
+    }
+    if (!open.isEmpty()) {
+      Cell cell =
+          Collections.min(
+              open,
+              Comparator.comparing(Cell::isState)
+                  .thenComparing(each -> !comparison.getInputs().belongsToEntity(each)));
+      return new Judgment.Undecided(
+          Phrases.describeEnding(comparison, List.of(cell))
+              + ", and no experiment shows whether that matters",
+          Remedies.declareCell(comparison, cell));
+    }
+    if (reasons.isEmpty()
+        && wins.isAnswered()
+        && wins.areCompeting()
+        && wins.refusals().size() == comparison.listFullRuns().size()) {
+      return new Judgment.Undecided(
+          "Two different requests both pass a check that refuses one of them in any serial order, and the stores do not show it",
+          Remedies.declareInvariant(comparison));
+    }
+    cells.stream()
+        .findFirst()
+        .ifPresent(
+            cell ->
+                reasons.add(
+                    Phrases.describeCell(cell)
+                        + " only records work that really ran, and decides nothing"));
+    return reasons.isEmpty() ? new Judgment.Harmless() : new Judgment.Benign(reasons.get(0));
+  }
+}
