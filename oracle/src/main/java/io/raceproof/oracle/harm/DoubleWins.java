@@ -136,7 +136,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                 Phrases.describeEnding(comparison, replaced) + " although both are accepted",
                 "Both clients are told that they succeeded, and the store keeps only one result."));
       }
-      if (replacesGeneratedId(refusal) || orphansRecord(refusal)) {
+      if (replacesGeneratedId(refusal) || (!checksExpiringKey() && orphansRecord(refusal))) {
         return Optional.of(
             createViolation(
                 refusal.listCheckedCells(),
@@ -323,7 +323,10 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
         && refusal.dependsOn(generated);
   }
 
-  Violation createViolation(List<Cell> cells, String ending, String consequence) {
+  /** If so, a serial order also creates a second record once that key has expired. */
+boolean checksExpiringKey() { return listCheckedCells().stream().flatMap(comparison::streamEntries).anyMatch(StoreState.Entry::expiring); }
+
+Violation createViolation(List<Cell> cells, String ending, String consequence) {
     List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
     return new Violation(
             Violation.Kind.DOUBLE_WIN,

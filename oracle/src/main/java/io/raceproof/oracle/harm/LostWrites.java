@@ -105,8 +105,11 @@ public record LostWrites(Comparison comparison) {
                                   && later.isWrite()
                                   && !later.isAddition()
                                   && later.overlaps(write))
-                      .findFirst());
-      String ending = Phrases.describeEnding(comparison, lost);
+                      .findFirst())
+ // An invalidation that first searches for its keys sends no command if the fill is late.
+ .or(() -> own.isEmpty() && comparison.streamFullRuns().flatMap(run -> run.streamWrites(any)).filter(write -> write.getActor() == victim).allMatch(write -> write.getType() == AccessType.DELETE)
+   ? attempts.stream().filter(fill -> fill.getType() == AccessType.WRITE).findFirst() : Optional.empty());
+ String ending = Phrases.describeEnding(comparison, lost);
       if (overwrite.isPresent()
           && edges.stream().anyMatch(edge -> edge.getActor() == overwrite.get().getActor())) {
         List<Edge> ordered =
