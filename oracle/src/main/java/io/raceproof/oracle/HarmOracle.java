@@ -26,6 +26,7 @@ import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Site;
 import java.util.Comparator;
@@ -133,6 +134,9 @@ public final class HarmOracle {
                             cell ->
                                 (cell.element() == null || !cell.isState())
                                     ? actual.agreesOn(cell, expected)
+                                        || (expected.findNumber(cell).isEmpty()
+                                            && Tokens.maskDigits(actual.getValue(cell))
+                                                .equals(Tokens.maskDigits(expected.getValue(cell))))
                                     : actual.countElements(cell) == expected.countElements(cell)));
   }
 

@@ -16,6 +16,7 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -324,9 +325,13 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   }
 
   /** If so, a serial order also creates a second record once that key has expired. */
-boolean checksExpiringKey() { return listCheckedCells().stream().flatMap(comparison::streamEntries).anyMatch(StoreState.Entry::expiring); }
+  boolean checksExpiringKey() {
+    return listCheckedCells().stream()
+        .flatMap(comparison::streamEntries)
+        .anyMatch(StoreState.Entry::expiring);
+  }
 
-Violation createViolation(List<Cell> cells, String ending, String consequence) {
+  Violation createViolation(List<Cell> cells, String ending, String consequence) {
     List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
     return new Violation(
             Violation.Kind.DOUBLE_WIN,

@@ -97,19 +97,30 @@ public record LostWrites(Comparison comparison) {
               .reduce((earlier, later) -> later);
       Optional<StepAccess> overwrite =
           own.flatMap(
-              write ->
-                  attempts.stream()
-                      .filter(
-                          later ->
-                              later.index() > write.index()
-                                  && later.isWrite()
-                                  && !later.isAddition()
-                                  && later.overlaps(write))
-                      .findFirst())
- // An invalidation that first searches for its keys sends no command if the fill is late.
- .or(() -> own.isEmpty() && comparison.streamFullRuns().flatMap(run -> run.streamWrites(any)).filter(write -> write.getActor() == victim).allMatch(write -> write.getType() == AccessType.DELETE)
-   ? attempts.stream().filter(fill -> fill.getType() == AccessType.WRITE).findFirst() : Optional.empty());
- String ending = Phrases.describeEnding(comparison, lost);
+                  write ->
+                      attempts.stream()
+                          .filter(
+                              later ->
+                                  later.index() > write.index()
+                                      && later.isWrite()
+                                      && !later.isAddition()
+                                      && later.overlaps(write))
+                          .findFirst())
+              // An invalidation that first searches for its keys sends no command if the fill is
+              // late.
+              .or(
+                  () ->
+                      own.isEmpty()
+                              && comparison
+                                  .streamFullRuns()
+                                  .flatMap(run -> run.streamWrites(any))
+                                  .filter(write -> write.getActor() == victim)
+                                  .allMatch(write -> write.getType() == AccessType.DELETE)
+                          ? attempts.stream()
+                              .filter(fill -> fill.getType() == AccessType.WRITE)
+                              .findFirst()
+                          : Optional.empty());
+      String ending = Phrases.describeEnding(comparison, lost);
       if (overwrite.isPresent()
           && edges.stream().anyMatch(edge -> edge.getActor() == overwrite.get().getActor())) {
         List<Edge> ordered =

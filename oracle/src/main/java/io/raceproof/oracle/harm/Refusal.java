@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +60,22 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
 
   /** Whether the client is told of the refusal. */
   public boolean isAnswered() {
-    return getBehavior().hasOtherDecision(comparison.getSoloBehavior(actor));
+    Behavior alone = comparison.getSoloBehavior(actor);
+    // A number is a result code only if all accepted actors get the same one, unlike a thread's
+    // name.
+    Predicate<String> tellsResult =
+        name ->
+            !Tokens.maskDigits(alone.answer().get(name))
+                    .equals(Tokens.maskDigits(getBehavior().answer().get(name)))
+                || comparison
+                    .streamActors()
+                    .allMatch(
+                        each ->
+                            Objects.equals(
+                                comparison.getSuspect().getBehavior(each).answer().get(name),
+                                comparison.getSoloBehavior(each).answer().get(name)));
+    return getBehavior().hasOtherDecision(alone)
+        && getBehavior().listAnswerDifferences(alone).stream().anyMatch(tellsResult);
   }
 
   /** Whether no client waits for the refused work, so that the path taken is its only answer. */

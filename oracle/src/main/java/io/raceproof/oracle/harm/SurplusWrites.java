@@ -79,7 +79,9 @@ record SurplusWrites(DoubleWins win) {
     }
     boolean answered = win.isAnswered();
     if (isReturned(cell, actor, serial)
-        && (answered || (!win.checksExpiringKey() && comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring)))) {
+        && (answered
+            || (!win.checksExpiringKey()
+                && comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring)))) {
       return Optional.of("The surplus write is reported to a client.");
     }
     boolean told = answered || refusal.filter(Refusal::isDetached).isPresent();

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -43,6 +44,10 @@ public final class Tokens {
 
   public static Set<String> collectWords(String text) {
     return collectWords(Stream.of(text));
+  }
+
+  public static String maskDigits(@Nullable String text) {
+    return Objects.toString(text).replaceAll("\\d+", "0");
   }
 
   public static Optional<BigDecimal> parseNumber(@Nullable String text) {
