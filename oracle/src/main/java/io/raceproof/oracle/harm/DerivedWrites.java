@@ -120,20 +120,7 @@ public record DerivedWrites(Comparison comparison) {
    * actor did first.
    */
   private boolean omitsWork(Observation serial, int actor) {
-    List<Behavior.Action> omitted =
-        serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor));
-    return serial
-        .streamAccesses(actor)
-        .filter(access -> access.getType().isRead())
-        .anyMatch(
-            read ->
-                omitted.stream()
-                    .anyMatch(
-                        action ->
-                            action
-                                .pattern()
-                                .equals(comparison.getLaboratory().getPattern(read.getKey()))));
-  }
+return serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor)).stream().anyMatch(action -> comparison.readsTargetOf(action, serial, actor)); }
 
   /** All references agree on the value, and a reader shows that the suspect run stored another. */
   private boolean isWrongForReader(Cell cell) {

@@ -246,16 +246,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                 action ->
                     listOmittedActions().contains(action)
                         && !isAttempted(action, actual)
-                        && comparison
-                            .getSuspect()
-                            .streamAccesses(actor)
-                            .noneMatch(
-                                read ->
-                                    read.getType().isRead()
-                                        && comparison
-                                            .getLaboratory()
-                                            .getPattern(read.getKey())
-                                            .equals(action.pattern())));
+                        && !comparison.readsTargetOf(action, comparison.getSuspect(), actor));
     return !stoppedLater
         && !actual.answer().equals(getBehavior().answer())
         && (!actual.hasOtherDecision(alone)

@@ -25,9 +25,10 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
   /**
    * A write or call, without its values.
    *
-   * @param detached whether no client waits for it
+   * @param table tells apart the writes of one commit; empty in a store whose keys may hold any word as an id
+ * @param detached whether no client waits for it
    */
-  public record Action(List<CodeFrame> frames, String pattern, boolean detached) {}
+  public record Action(List<CodeFrame> frames, String table, boolean detached) {}
 
   /** Returns the entry that started the actor, which a branch of a request lacks. */
   public Optional<Event> findRoot() {

@@ -316,15 +316,17 @@ public final class Observation {
                 .map(
                     write ->
                         createAction(
-                            write.getEvent(), laboratory.getPattern(maskKey(write.getKey())))),
+                            write.getEvent(), findTable(write.getKey(), laboratory))),
             calls.stream()
                 .filter(call -> call.getActor() == actor)
                 .map(call -> createAction(call.getEvent(), "")))
         .collect(Collectors.toSet());
   }
 
-  private static Behavior.Action createAction(Event event, String pattern) {
-    return new Behavior.Action(event.site().frames(), pattern, event.task().detached());
+  private static String findTable(Resource key, Laboratory laboratory) { String pattern = laboratory.getPattern(key); return pattern.endsWith(KeyPattern.inferPattern(key.key())) ? "" : pattern; }
+
+private static Behavior.Action createAction(Event event, String table) {
+    return new Behavior.Action(event.site().frames(), table, event.task().detached());
   }
 
   private static List<Item> listItems(Run run, Settings settings) {
