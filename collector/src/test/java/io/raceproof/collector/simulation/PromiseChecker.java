@@ -113,12 +113,13 @@ final class PromiseChecker {
     cluster.emitters.forEach(this::checkLossIsOpen);
   }
 
-  /** The stated limit of durability: both copies of a batch left before its race was judged. */
+  /** The stated limit of durability: both copies of a batch left before its window was judged. */
   private boolean precedesDoubleLoss(Workload.Race race) {
     return history.doubleLossMicros.stream()
         .anyMatch(
             micros ->
-                race.startMicros() <= micros && micros < race.startMicros() + DEADLINE_MICROS);
+                Windows.getStart(race.startMicros()) <= micros
+                    && micros < race.startMicros() + DEADLINE_MICROS);
   }
 
   private void checkRaceIsAnalyzed(Workload.Race race) {
