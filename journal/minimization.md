@@ -29,3 +29,15 @@ Three proofs that need fresh processes for each run took 12, 16 and 22 s longer.
 
 Those 38 proofs made 20 reports. A job now lists the proofs that the controller already has, and an equal one is not minimized, since it is not stored.
 A worker's own list would be stale after a deletion. Reporting first and minimizing later was rejected: an export or webhook in between would carry the originals.
+
+## Start-up calls
+
+Their replies were added to the proof after minimization, so a bundle, which the reader token can download, held a configuration server's content.
+
+| Option | Outcome |
+|---|---|
+| Minimize them by trials | Not built. Each trial restarts the services, so the 10 s budget would leave most words in place |
+| Keep only the fields of known registries | Not built. A configuration server's reply has no fixed fields |
+| Keep them out of the bundle, like the catalog | Chosen. `export` writes them to the installation's state directory. Another machine needs a copy of that file |
+
+A rerun without the file is inconclusive before any service starts: a service that falls back to its defaults could pass as fixed.

@@ -54,6 +54,13 @@ paths:
       responses:
         "200": {description: The bundle, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/findings/{id}/startup-calls:
+    parameters: *id
+    get:
+      summary: Get the recorded start-up calls that a report's bundle omits. Needs the admin token
+      responses:
+        "200": {description: The calls of each service, content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/findings/{id}/retry:
     parameters: *id
     post:

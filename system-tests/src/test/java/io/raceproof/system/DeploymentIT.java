@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.Test;
  * Services behind a registry and a gateway, in a catalog without ports, as {@code run} writes it.
  */
 class DeploymentIT extends ServiceFixture {
+  private static final String INTERNAL_SETTING = "wholesale margin";
+
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final int redisPort = servicePort + 1;
@@ -94,6 +97,14 @@ class DeploymentIT extends ServiceFixture {
                   "--output=" + directory.resolve("bundles/" + id + ".bundle"),
                   getApiOption()))
           .isZero();
+      assertThat(
+              BundleFile.readBundle(directory.resolve("bundles/" + id + ".bundle"))
+                  .proof()
+                  .readerExamples()
+                  .stream()
+                  .flatMap(answer -> answer.traces().stream())
+                  .flatMap(trace -> trace.events().stream()))
+          .noneMatch(event -> event.operation().response().toUtf8().contains(INTERNAL_SETTING));
     }
     stopProcesses();
     assertThat(
@@ -147,7 +158,8 @@ class DeploymentIT extends ServiceFixture {
               "\n",
               formatUrl(infrastructurePort, "ledger"),
               formatUrl(textsPort, "texts"),
-              formatUrl(infrastructurePort, "cards"));
+              formatUrl(infrastructurePort, "cards"),
+              INTERNAL_SETTING);
       case "ledger" -> {
         String context = CausalContext.HEADER_NAME;
         HttpResponse<String> response =

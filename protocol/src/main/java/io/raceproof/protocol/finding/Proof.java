@@ -2,6 +2,7 @@ package io.raceproof.protocol.finding;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.witness.ReaderExamples;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,43 @@ public record Proof(
 
   /** Adds what the replay fetched from the collectors. */
   public Proof withFetchedEvidence(List<Event> events, List<ReaderExamples> examples) {
+    return replaceEvidence(
+        events, Stream.concat(readerExamples.stream(), examples.stream()).distinct().toList());
+  }
+
+  /** Returns the recorded start-up calls, one element for each service that started from them. */
+  public List<ReaderExamples> listStartupCalls() {
+    return readerExamples.stream().filter(Proof::holdsStartupCalls).toList();
+  }
+
+  /** Removes the traces of start-up calls. Their keys stay, and show that a rerun needs them. */
+  public Proof withoutStartupTraces() {
+    return replaceEvidence(
+        borrowedEvents,
+        readerExamples.stream()
+            .map(
+                answer ->
+                    holdsStartupCalls(answer)
+                        ? new ReaderExamples(answer.keys(), List.of())
+                        : answer)
+            .toList());
+  }
+
+  /** Replaces the start-up calls by {@code calls}. */
+  public Proof withStartupCalls(List<ReaderExamples> calls) {
+    return replaceEvidence(
+        borrowedEvents,
+        Stream.concat(
+                readerExamples.stream().filter(answer -> !holdsStartupCalls(answer)),
+                calls.stream())
+            .toList());
+  }
+
+  private static boolean holdsStartupCalls(ReaderExamples answer) {
+    return answer.keys().stream().anyMatch(key -> key.store().equals(StartupCalls.STORE));
+  }
+
+  private Proof replaceEvidence(List<Event> events, List<ReaderExamples> examples) {
     return new Proof(
         diagnosis,
         explanation,
@@ -51,7 +89,7 @@ public record Proof(
         liveServices,
         stubbedCalls,
         events,
-        Stream.concat(readerExamples.stream(), examples.stream()).distinct().toList());
+        examples);
   }
 
   /** Returns the actors' distinct endpoints, each after its service, in alphabetical order. */

@@ -48,6 +48,12 @@ final class FindingRoutes {
     routes.get("/api/v1/findings/{id}", this::sendReport, Permission.READ);
     routes.delete("/api/v1/findings/{id}", this::deleteFinding, Permission.ADMINISTER);
     routes.get("/api/v1/findings/{id}/bundle", this::sendBundle, Permission.READ);
+    routes.get(
+        "/api/v1/findings/{id}/startup-calls",
+        context ->
+            ApiServer.sendJson(
+                context, findings.getBundle(context.pathParam("id")).proof().listStartupCalls()),
+        Permission.ADMINISTER);
     routes.post(
         "/api/v1/findings/{id}/retry",
         context -> {
@@ -111,7 +117,10 @@ final class FindingRoutes {
         .header(
             "Content-Disposition",
             "attachment; filename=" + bundle.finding().id() + BundleFile.EXTENSION)
-        .result(BundleFile.encodeBundle(bundle));
+        .result(
+            BundleFile.encodeBundle(
+                new Bundle(
+                    bundle.finding(), bundle.candidate(), bundle.proof().withoutStartupTraces())));
   }
 
   private ShellCommands createCommands(Context context) {

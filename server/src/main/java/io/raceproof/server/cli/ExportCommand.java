@@ -1,6 +1,9 @@
 package io.raceproof.server.cli;
 
+import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.server.local.Installation;
+import io.raceproof.server.local.StartupCallFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,9 +31,9 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    byte[] content = api.fetchResource("findings/" + ApiOptions.encodeSegment(id) + "/bundle");
-
-    List<String> originals = BundleFile.decodeBundle(content).candidate().keptOriginals();
+    byte[] content = fetchPart("bundle");
+    Bundle bundle = BundleFile.decodeBundle(content);
+    List<String> originals = bundle.candidate().keptOriginals();
     Terminal.writeFile(output, content);
     if (originals == null) {
       Terminal.printProgress(
@@ -41,6 +44,18 @@ final class ExportCommand implements Callable<Integer> {
       originals.forEach(original -> Terminal.printProgress("  " + original));
     }
     Terminal.printProgress("`raceproof inspect " + output + "` shows all of its content");
+    if (StartupCallFiles.lacksCalls(bundle)) {
+      Terminal.printProgress(
+          "a rerun also needs the services' start-up calls, which require the admin token and may hold"
+              + " production's configuration: do not commit the following file");
+      Terminal.writeFile(
+          Installation.getCurrent().getStartupCallFiles().getFile(bundle),
+          fetchPart("startup-calls"));
+    }
     return Main.EXIT_OK;
+  }
+
+  private byte[] fetchPart(String name) throws IOException {
+    return api.fetchResource("findings/" + ApiOptions.encodeSegment(id) + "/" + name);
   }
 }

@@ -9,6 +9,7 @@ import io.raceproof.server.document.Document;
 import io.raceproof.server.document.Labels;
 import io.raceproof.server.document.TextRenderer;
 import io.raceproof.server.local.Installation;
+import io.raceproof.server.local.StartupCallFiles;
 import io.raceproof.server.report.FindingReport;
 import io.raceproof.server.report.JunitXml;
 import io.raceproof.server.report.RerunResult;
@@ -92,10 +93,18 @@ final class ReplayCommand implements Callable<Integer> {
 
   static RerunResult rerunBundle(TemporarySandbox sandbox, Path file, Configuration configuration)
       throws IOException {
-    Bundle bundle = BundleFile.readBundle(file);
+    StartupCallFiles startupCalls = Installation.getCurrent().getStartupCallFiles();
+    Bundle bundle = startupCalls.restoreCalls(BundleFile.readBundle(file));
     Terminal.printProgress("replaying " + file);
     long startNanos = System.nanoTime();
-    Verdict verdict = sandbox.getSandbox().rerunBundle(bundle, configuration);
+    // Without its configuration, a service may start with defaults under which the harm is absent.
+    Verdict verdict =
+        StartupCallFiles.lacksCalls(bundle)
+            ? new Verdict.Inconclusive(
+                "the services' recorded start-up calls are missing from "
+                    + startupCalls.getFile(bundle),
+                "copy that file from the installation that exported the bundle, or run `raceproof export` here")
+            : sandbox.getSandbox().rerunBundle(bundle, configuration);
     return RerunResult.of(
         file, bundle.finding(), verdict, Duration.ofNanos(System.nanoTime() - startNanos));
   }

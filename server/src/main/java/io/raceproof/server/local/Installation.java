@@ -34,6 +34,10 @@ public record Installation(Path root, Path stateDirectory) {
     return new LocalCatalog(stateDirectory.resolve("catalog"));
   }
 
+  public StartupCallFiles getStartupCallFiles() {
+    return new StartupCallFiles(stateDirectory.resolve("startup-calls"));
+  }
+
   public ConfigurationSource loadConfiguration(@Nullable Path file) {
     return new ConfigurationSource(file, getLocalCatalog());
   }

@@ -6,12 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.ReaderExamples;
+import io.raceproof.server.local.StartupCallFiles;
 import io.raceproof.server.testing.SampleReports;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
@@ -94,6 +99,36 @@ class ApiServerTest {
         .doesNotContain("certificate", "reader_examples");
     assertThat(node.seeder.store.getFinding(id).proof().readerExamples()).isEmpty();
     assertThat(node.seeder.store.getBundle(id).proof()).isEqualTo(proof);
+  }
+
+  @Test
+  void bundleOmitsStartupCallsAndTheirFileRestoresThem() throws Exception {
+    List<Trace> traces = SampleReports.createCandidate(1, "wallet:1").traces();
+    ReaderExamples reader = new ReaderExamples(List.of(), traces);
+    List<Resource> startupKeys = List.of(StartupCalls.getResource("checkout"));
+    Proof proof =
+        SampleReports.createProof("wallet:1")
+            .withFetchedEvidence(
+                List.of(), List.of(reader, new ReaderExamples(startupKeys, traces)));
+    node.seeder.addVerdict("wallet:1", new Verdict.Confirmed(proof));
+    String path =
+        "/api/v1/findings/" + getJson("/api/v1/findings?text=wallet").get(0).get("id").asText();
+
+    Bundle bundle =
+        BundleFile.decodeBundle(
+            client
+                .send(
+                    node.createRequest(path + "/bundle").build(),
+                    HttpResponse.BodyHandlers.ofByteArray())
+                .body());
+    assertThat(bundle.proof().readerExamples())
+        .containsExactly(reader, new ReaderExamples(startupKeys, List.of()));
+    StartupCallFiles files = new StartupCallFiles(directory);
+    assertThat(StartupCallFiles.lacksCalls(files.restoreCalls(bundle))).isTrue();
+
+    Files.writeString(
+        files.getFile(bundle), sendRequest(node.createRequest(path + "/startup-calls")).body());
+    assertThat(files.restoreCalls(bundle).proof()).isEqualTo(proof);
   }
 
   @Test
