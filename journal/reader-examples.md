@@ -31,3 +31,10 @@ which bounds the lookups by flows instead of sites. The cost at peak load has no
 The remaining delay of a cron job is not its period: a daily job can be 30 s from midnight. The agent evaluates the expression over a week and
 reports the longest gap. Sampling on the hour gave 15 h instead of 15 h 1 min for `0 * 9-17 * * *`. A sleep loop has no declared period, so it runs once. Failing its calls, as
 the end of any run does, ended the loop's thread before its next sleep; they get empty replies instead.
+
+## Two silent limits
+
+A query returned its first 64 examples but recorded every site as consulted, and the oracle ran only the first 12 of those when it
+looked for a decision, an observer or a repair job. A payout behind either limit left a finding `low`. A query now returns every example,
+or fails above 512. The oracle's searches are lazy streams over all readers, so they stop at the first hit. A conclusion that needs every
+reader to be unaffected is still not drawn with more than 12. The time that hundreds of real readers take has not been measured.

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -87,23 +88,28 @@ final class ModelLaboratory implements Laboratory {
 
   @Override
   public List<Reader> findReaders(Resource key) {
-    return !withPages
-        ? List.of()
-        : readers.computeIfAbsent(
-            key,
-            unused -> {
-              requests.add(
-                  new ModelScenario.Request(
-                      ModelScenario.PAGE_PREFIX + "/" + requests.size(),
-                      client -> String.valueOf(client.get(key.key()))));
-              Run example =
-                  runProbe(createStore(), new Probe(requests.size(), Map.of()), Perturbation.NONE);
-              return List.of(
-                  new Reader(
-                      new Trace(
-                          requests.size(), example.steps().stream().map(RunStep::event).toList()),
-                      null));
-            });
+    return readers.computeIfAbsent(
+        key,
+        unused ->
+            withPages
+                ? List.of(
+                    createReader(
+                        ModelScenario.PAGE_PREFIX, client -> String.valueOf(client.get(key.key()))))
+                : List.of());
+  }
+
+  /** Makes each of {@code handlers} a POST endpoint that reads {@code key}. */
+  void setReaders(String key, List<Function<ModelClient, String>> handlers) {
+    readers.put(
+        ModelStore.toResource(key),
+        handlers.stream().map(handler -> createReader("/reader", handler)).toList());
+  }
+
+  private Reader createReader(String uriPrefix, Function<ModelClient, String> handler) {
+    requests.add(new ModelScenario.Request(uriPrefix + "/" + requests.size(), handler));
+    Run example = runProbe(createStore(), new Probe(requests.size(), Map.of()), Perturbation.NONE);
+    return new Reader(
+        new Trace(requests.size(), example.steps().stream().map(RunStep::event).toList()), null);
   }
 
   @Override

@@ -53,12 +53,13 @@ public record Decisions(Comparison comparison) {
             .limit(MAX_CELL_COUNT)
             .toList();
     // The actors' own requests come first, because they need no reader lookup.
-    for (Function<Cell, List<Probes.BoundProbe>> source :
-        List.<Function<Cell, List<Probes.BoundProbe>>>of(
-            probes::listOwnProbes, probes::listProbes)) {
+    for (Function<Cell, Stream<Probes.BoundProbe>> source :
+        List.<Function<Cell, Stream<Probes.BoundProbe>>>of(
+            cell -> probes.listOwnProbes(cell).stream(), probes::streamProbes)) {
       for (Cell cell : numbers) {
         Optional<String> decision =
-            source.apply(cell).stream()
+            source
+                .apply(cell)
                 .filter(probe -> dependsOnNumber(probe, cell))
                 .map(Decisions::describeDecision)
                 .findFirst();
@@ -81,7 +82,7 @@ public record Decisions(Comparison comparison) {
         .forEach(cell -> cellsByKey.putIfAbsent(cell.getKey(), cell));
     return cellsByKey.values().stream()
         .limit(MAX_CELL_COUNT)
-        .flatMap(cell -> new Probes(comparison).listProbes(cell).stream())
+        .flatMap(cell -> new Probes(comparison).streamProbes(cell))
         .filter(condition)
         .map(Decisions::describeDecision)
         .findFirst();

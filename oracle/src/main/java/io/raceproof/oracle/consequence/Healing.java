@@ -88,7 +88,8 @@ public record Healing(Comparison comparison) {
         return Optional.of(key + " has no effect after max_staleness");
       }
       Optional<String> repair =
-          bound.stream()
+          probes
+              .streamProbes(cell, reader -> isDue(reader.period()))
               .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
               .map(
                   probe ->

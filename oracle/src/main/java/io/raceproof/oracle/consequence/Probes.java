@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,25 @@ public record Probes(Comparison comparison) {
     }
   }
 
-  /** Lists the probes that access the key of {@code cell}, the actors' own first. */
+  /**
+   * Streams all probes that access the key of {@code cell}, the actors' own first. A reader runs
+   * only when the stream reaches it.
+   */
+  Stream<BoundProbe> streamProbes(Cell cell) {
+    return streamProbes(cell, reader -> true);
+  }
+
+  Stream<BoundProbe> streamProbes(Cell cell, Predicate<Reader> readerFilter) {
+    return Stream.concat(
+        listOwnProbes(cell).stream(),
+        listReaders(cell).stream()
+            .filter(readerFilter)
+            .flatMap(reader -> bindReader(reader, cell).stream()));
+  }
+
+  /**
+   * Lists the first probes of {@code cell}, which are all of them unless {@link #hasUnboundReader}.
+   */
   List<BoundProbe> listProbes(Cell cell) {
     return Stream.concat(
             listOwnProbes(cell).stream(),
@@ -116,7 +135,7 @@ public record Probes(Comparison comparison) {
             .filter(edits -> cell.element() == null)
             .map(suspect::withFinalEdits)
             .orElse(reference.toExperiment());
-    return listProbes(cell).stream()
+    return streamProbes(cell)
         .filter(probe -> haveOtherResults(probe, suspect, baseline, Probes::haveOtherAnswers))
         .map(probe -> probe.root.site())
         .findFirst();

@@ -39,7 +39,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CollectorReaders implements ReaderSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectorReaders.class);
-  static final int MAX_EXAMPLE_COUNT = 64;
+
+  /** A query with more examples fails, since any omitted reader could change the verdict. */
+  static final int MAX_EXAMPLE_COUNT = 512;
 
   /** How long the other collectors may take once half have answered. Each site has two holders. */
   private static final Duration GRACE_PERIOD = Duration.ofMillis(750);
@@ -154,7 +156,14 @@ public final class CollectorReaders implements ReaderSource {
       if (servedSiteIds.contains(site.id()) || failedHolders.contains(offer.holder)) {
         continue;
       }
-      if (exampleCount < MAX_EXAMPLE_COUNT && !traces.containsKey(offer.example.traceId())) {
+      if (!traces.containsKey(offer.example.traceId())) {
+        if (exampleCount == MAX_EXAMPLE_COUNT) {
+          throw new SandboxException(
+              "the affected keys have more than "
+                  + MAX_EXAMPLE_COUNT
+                  + " readers, which one replay cannot run",
+              "review the race manually, and suppress the finding if it is harmless");
+        }
         try {
           List<Trace> example = offer.holder.readTraces(offer.example.traceId());
           if (example.isEmpty()) {

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,21 @@ class CollectorReadersTest {
 
     assertThatThrownBy(() -> readers.findReaders(KEYS)).isInstanceOf(SandboxException.class);
     assertThatThrownBy(readers::checkLookups).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void queryReturnsEveryExampleOrFails() {
+    int limit = CollectorReaders.MAX_EXAMPLE_COUNT;
+    List<ExampleSource.Example> examples =
+        LongStream.rangeClosed(1000, 1000L + limit)
+            .mapToObj(id -> createExample(id, 1, id, 0))
+            .toList();
+
+    assertThat(createReaders(new Holder(false, examples.subList(0, limit))).findReaders(KEYS))
+        .hasSize(limit);
+    assertThatThrownBy(() -> createReaders(new Holder(false, examples)).findReaders(KEYS))
+        .isInstanceOf(SandboxException.class)
+        .hasMessageContaining("more than " + limit + " readers");
   }
 
   private CollectorReaders createReaders(Holder... holders) {
