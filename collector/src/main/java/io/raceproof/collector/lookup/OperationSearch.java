@@ -11,25 +11,28 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Scans one emitter's batches for an {@link OperationQuery}, which no index covers. */
+/** Scans batches for an {@link OperationQuery}, which no index covers. */
 final class OperationSearch {
   private static final int MAX_BATCH_COUNT = 512;
   private static final int MAX_EVENT_COUNT = 4;
 
   private final BatchLog log;
   private final LookupKey key;
+  private final OperationQuery query;
   private final List<LogEntry> entries;
 
   /** Selects the batches, on the collector's thread. */
   OperationSearch(BatchLog log, LookupKey key) {
     this.log = log;
     this.key = key;
+    query = new OperationQuery(key.emitterId(), key.id());
     entries =
         log
             .listEntries(
                 entry ->
                     entry.isOwned()
-                        && entry.getBatchId().emitterId() == key.emitterId()
+                        && (query.coversAllEmitters()
+                            || entry.getBatchId().emitterId() == key.emitterId())
                         && entry.getEventCount() > 0)
             .stream()
             .sorted(
@@ -51,9 +54,10 @@ final class OperationSearch {
 
   /** Reads the batches until enough events match, on any thread. */
   List<Event> readMatches() {
-    OperationQuery query = new OperationQuery(key.emitterId(), key.id());
+    // The order of batches from several emitters is not that of their events.
+    int sufficientCount = query.coversAllEmitters() ? Integer.MAX_VALUE : MAX_EVENT_COUNT;
     List<Event> matches = new ArrayList<>();
-    for (int index = 0; index < entries.size() && matches.size() < MAX_EVENT_COUNT; index++) {
+    for (int index = 0; index < entries.size() && matches.size() < sufficientCount; index++) {
       try {
         Batch batch = log.readBatch(entries.get(index));
         if (batch != null) {
@@ -63,6 +67,8 @@ final class OperationSearch {
         // A trace lookup reports the batch if a witness needs it.
       }
     }
+    matches.removeIf(
+        event -> query.coversAllEmitters() && event.position().startMicros() >= key.nearMicros());
     return selectNearest(matches, key.nearMicros());
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 public interface OperationSource {
   /**
    * Returns the few retained events that match {@code query} and are nearest to {@code nearMicros}.
+   * A query that covers all emitters returns only earlier events.
    */
   List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException;
 }

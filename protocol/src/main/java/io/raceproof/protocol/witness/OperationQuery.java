@@ -8,14 +8,27 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.http.RecordedRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a read or call that a replay lacks, among those that its process made for other requests.
  * In production, its result may have come from a cache in that process.
  *
  * @param targetHash the hash of a key, or of a call's method and path
+ * @param fallback the query to try if this one adds no event
  */
-public record OperationQuery(long emitterId, long targetHash) {
+public record OperationQuery(long emitterId, long targetHash, @Nullable OperationQuery fallback) {
+  private static final long ALL_EMITTERS = 0;
+
+  public OperationQuery(long emitterId, long targetHash) {
+    this(emitterId, targetHash, null);
+  }
+
+  /** Selects the reads and writes of {@code resource} by any process. */
+  public static OperationQuery ofAccesses(Resource resource) {
+    return new OperationQuery(ALL_EMITTERS, resource.hashKey());
+  }
+
   public static OperationQuery ofRead(Origin origin, Resource resource) {
     return new OperationQuery(origin.emitterId(), resource.hashKey());
   }
@@ -26,17 +39,30 @@ public record OperationQuery(long emitterId, long targetHash) {
         call.origin().emitterId(), Hashing.hashText(request.method() + " " + request.getPath()));
   }
 
+  public OperationQuery withFallback(@Nullable OperationQuery query) {
+    return new OperationQuery(emitterId, targetHash, query);
+  }
+
+  public boolean coversAllEmitters() {
+    return emitterId == ALL_EMITTERS;
+  }
+
   public boolean matches(Event event) {
     if (event.operation().completion() != Completion.REPLIED) {
       return false;
     }
+    if (coversAllEmitters()) {
+      return event.accesses().stream()
+          .anyMatch(access -> access.resource().hashKey() == targetHash);
+    }
     return event.kind() == EventKind.CALL
-        ? equals(ofCall(event))
+        ? withFallback(null).equals(ofCall(event))
         : (event.kind() == EventKind.COMMAND
             && event.accesses().stream()
                 .anyMatch(
                     access ->
                         access.type() == AccessType.READ
-                            && equals(ofRead(event.origin(), access.resource()))));
+                            && withFallback(null)
+                                .equals(ofRead(event.origin(), access.resource()))));
   }
 }

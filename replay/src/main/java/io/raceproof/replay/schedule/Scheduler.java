@@ -207,6 +207,13 @@ public final class Scheduler {
             .map(RunStep::event)
             .filter(event -> event.getId().equals(read.command()))
             .map(event -> OperationQuery.ofRead(event.origin(), read.resource()))
+            .map(
+                query ->
+                    read.rowKey().isEmpty()
+                        ? query
+                        : query.withFallback(
+                            OperationQuery.ofAccesses(
+                                new Resource(read.resource().store(), read.rowKey(), ""))))
             .findFirst()
             .orElse(null));
   }

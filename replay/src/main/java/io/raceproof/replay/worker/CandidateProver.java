@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 record CandidateProver(
     OperationSource operations, CollectorReaders readers, Function<Candidate, Verdict> replay) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
-  private static final int MAX_QUERY_COUNT = 6;
+  private static final int MAX_QUERY_COUNT = 8;
 
   /** Throws if the cluster did not answer a lookup, because an outage must not decide a verdict. */
   Verdict proveCandidate(Candidate candidate) throws IOException {
@@ -37,10 +37,13 @@ record CandidateProver(
       }
       OperationQuery query =
           verdict instanceof Verdict.Inconclusive doubt ? doubt.missingOperation() : null;
-      if (query == null
-          || queries.size() == MAX_QUERY_COUNT
-          || !queries.add(query)
-          || !borrowedEvents.addAll(fetchEvents(query, candidate))) {
+      while (query != null
+          && (queries.size() == MAX_QUERY_COUNT
+              || !queries.add(query)
+              || !borrowedEvents.addAll(fetchEvents(query, candidate)))) {
+        query = query.fallback();
+      }
+      if (query == null) {
         return verdict;
       }
     }

@@ -97,6 +97,62 @@ abstract class SeedingContract extends RecordingContract {
         .contains(expectedReason);
   }
 
+  /** {@code laterWrite} follows the INSERT, and is recorded if {@code writeRecorded}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      UPDATE stock SET quantity = 1 WHERE id = 7 | true | SELECT id FROM stock WHERE id = 7 | true
+      UPDATE stock SET quantity = 1 WHERE id = 7 | true | SELECT amount FROM orders WHERE id = 77 | true
+      UPDATE orders SET archived = true WHERE id = 77 | true | SELECT id FROM stock WHERE id = 7 | false
+      DELETE FROM orders WHERE id = 77 | true | SELECT id FROM stock WHERE id = 7 | false
+      UPDATE orders SET amount = 2, archived = true | false | SELECT amount FROM orders WHERE id = 77 | false
+      UPDATE orders SET archived = true | false | UPDATE orders SET amount = 3 WHERE id = 77 AND archived = false | false
+      """)
+  void earlierInsertRevealsItsRowUnlessThatHasChanged(
+      String laterWrite, boolean writeRecorded, String replayedStatement, boolean expectedKnown)
+      throws IOException {
+    List<Event> events =
+        new ArrayList<>(
+            recordRequest(
+                production,
+                "INSERT INTO orders (id, customer_id, amount, status) VALUES (77, 5, 1, 'open')"));
+    List<Event> write = recordRequest(production, laterWrite);
+    events.addAll(writeRecorded ? write : List.of());
+    Seed seed = deriveSeed(events, recordRequest(production, replayedStatement));
+
+    List<Event> run =
+        recordRequest(sandbox, "SELECT status FROM orders WHERE id = 77 AND archived = false");
+    assertThat(seed.findUnknownReads(run)).hasSize(expectedKnown ? 0 : 1);
+    if (expectedKnown) {
+      assertThat(describeResults(run)).containsExactly("(status='open')");
+    } else {
+      assertThat(seed.findUnknownReads(run).get(0).rowKey()).isEqualTo("orders:id=77");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES (77, 5, 1, 'open', length('a') = 1)",
+        "SELECT 77, 5, 1, 'open', premium FROM customers WHERE id = 5"
+      })
+  void columnThatAnEarlierInsertComputedHasNoDefault(String source) throws IOException {
+    Seed seed =
+        deriveSeed(
+            recordRequest(
+                production,
+                "INSERT INTO orders (id, customer_id, amount, status, archived) " + source),
+            recordRequest(production, "SELECT id FROM stock WHERE id = 7"));
+
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT archived FROM orders WHERE id = 77")))
+        .hasSize(1);
+  }
+
   @Test
   void listOfRecordedAndGeneratedKeysIsKnown() throws IOException {
     Seed seed =
@@ -258,9 +314,16 @@ abstract class SeedingContract extends RecordingContract {
   }
 
   Seed deriveSeed(List<Event> recorded) throws IOException {
+    return deriveSeed(List.of(), recorded);
+  }
+
+  private Seed deriveSeed(List<Event> context, List<Event> replayed) throws IOException {
+    List<Event> recorded = new ArrayList<>(context);
+    recorded.addAll(replayed);
     Seed seed =
         sandboxStores.deriveSeed(
-            List.of(new Trace(recorded.get(0).position().traceId(), recorded)), event -> true);
+            List.of(new Trace(recorded.get(0).position().traceId(), recorded)),
+            event -> !context.contains(event));
     seed.resetStores();
     return seed;
   }

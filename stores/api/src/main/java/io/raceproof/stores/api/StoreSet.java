@@ -365,7 +365,8 @@ public final class StoreSet implements Closeable {
             .map(
                 each ->
                     new Placeholder(names.renameResource(root, each.cell()), each.alternatives()))
-            .toList());
+            .toList(),
+        read.rowKey());
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */

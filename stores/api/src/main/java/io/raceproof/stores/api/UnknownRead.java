@@ -14,6 +14,8 @@ import java.util.List;
  * @param remedy the action that would make the state known
  * @param placeholders all unknown cells that the command read; empty if no experiment can show that
  *     they decide nothing
+ * @param rowKey the key under which agents record accesses to the unknown row, whose recordings by
+ *     any process may reveal it; empty if there is none
  */
 public record UnknownRead(
     EventId command,
@@ -21,7 +23,18 @@ public record UnknownRead(
     boolean incidental,
     String reason,
     String remedy,
-    List<Placeholder> placeholders) {
+    List<Placeholder> placeholders,
+    String rowKey) {
+  public UnknownRead(
+      EventId command,
+      Resource resource,
+      boolean incidental,
+      String reason,
+      String remedy,
+      List<Placeholder> placeholders) {
+    this(command, resource, incidental, reason, remedy, placeholders, "");
+  }
+
   public UnknownRead(
       EventId command, Resource resource, boolean incidental, String reason, String remedy) {
     this(command, resource, incidental, reason, remedy, List.of());

@@ -209,6 +209,15 @@ record BoundStatement(
         && (column.name().equals(TableScan.ALL_COLUMNS) || scan.table().hasColumn(column.name()));
   }
 
+  /** Returns the columns for which this INSERT has no value or expression. */
+  List<String> listOmittedColumns() {
+    List<String> columns = new ArrayList<>(getTarget().table().listColumnNames());
+    getModel().insertedRows().stream()
+        .flatMap(List::stream)
+        .forEach(cell -> columns.remove(resolveInsertColumn(cell.column())));
+    return columns;
+  }
+
   private String resolveInsertColumn(String label) {
     List<Table.Column> columns = getTarget().table().columns();
     if (label.startsWith("#")) {

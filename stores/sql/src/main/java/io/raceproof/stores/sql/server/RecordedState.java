@@ -70,6 +70,11 @@ final class RecordedState {
                             index -> earlier.scans().get(index).covers(query.scans().get(index))));
   }
 
+  /** Streams the statements whose results this state must reproduce. Some occur twice. */
+  Stream<BoundStatement> streamObservedStatements() {
+    return Stream.concat(replayedStatements.stream(), observedStatements.stream());
+  }
+
   void addReplayedStatement(BoundStatement statement) {
     replayedStatements.add(statement);
   }

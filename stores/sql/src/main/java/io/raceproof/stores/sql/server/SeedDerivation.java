@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives the rows that preceded the replayed statements from their recorded results. */
 final class SeedDerivation {
@@ -135,14 +136,46 @@ final class SeedDerivation {
         } else if (current
             && (statement.requestKind() == SqlRequest.Kind.AUTOCOMMIT
                 || statement.requestKind() == SqlRequest.Kind.COMMIT)) {
-          statement
-              .listInsertedRows()
-              .forEach(
-                  row ->
-                      state
-                          .findRowByKey(statement.getTarget().table(), row, statement)
-                          .ifPresent(known -> known.observeCells(row, statement)));
+          observeEarlierInsert(statement);
         }
+      }
+    }
+  }
+
+  /**
+   * Learns the rows of an INSERT that was committed before the seed's instant. A write that the
+   * recording lacks may have followed it, so nothing is added that could change an observed result.
+   */
+  private void observeEarlierInsert(BoundStatement insert) {
+    Table table = insert.getTarget().table();
+    List<BoundScan> scans =
+        Stream.concat(state.streamObservedStatements(), aggregates.stream())
+            .flatMap(statement -> statement.listReadScans().stream())
+            .filter(scan -> scan.table().equals(table))
+            .toList();
+    List<String> defaultedColumns =
+        insert.listOmittedColumns().stream()
+            .filter(
+                column ->
+                    scans.stream().noneMatch(scan -> scan.scan().filterColumns().contains(column)))
+            .toList();
+    for (Row row : insert.listInsertedRows()) {
+      Row completed = row.withDefaults(table.getDefaults().selectColumns(defaultedColumns));
+      Optional<RowHistory> known = state.findRowByKey(table, row, insert);
+      if (known.isPresent()) {
+        known
+            .get()
+            .observeCells(
+                known.get().getSeedRow().contradicts(completed) ? row : completed, insert);
+      } else if (table.uniqueKeys().stream().anyMatch(row::hasValues)
+          && scans.stream().noneMatch(scan -> scan.mayMatch(completed))
+          && state
+              .streamRows(table)
+              .allMatch(
+                  other ->
+                      table.isDifferentRow(other.getInitialRow(), row)
+                          && !table.isSameRow(other.getInitialRow(), row))) {
+        state.addRow(table, completed, insert);
       }
     }
   }

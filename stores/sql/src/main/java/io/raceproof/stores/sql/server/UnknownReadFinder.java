@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.server;
 
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
@@ -12,6 +13,7 @@ import io.raceproof.stores.sql.model.TableScan;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -221,15 +223,10 @@ final class UnknownReadFinder {
             .streamRepetitions(statement)
             .filter(other -> other.scans().stream().anyMatch(otherScan -> otherScan.covers(scan)))
             .toList();
-    String key = scan.table().formatPredicateKey(scan.getEqualities());
     if (repetitions.isEmpty()
         && !knowledge.isUniquenessProbe(statement)
         && !scan.splitAlternatives().stream().allMatch(knowledge::areRowsKnown)) {
-      addRead(
-          statement,
-          key,
-          "the recording does not show the rows " + key,
-          describeRemedy(statement, "a dump with the rows of " + scan.table().name()));
+      addUnknownRows(statement, scan, "the rows", List.of());
       return;
     }
     // Placeholders reproduce a recorded filter or aggregate, but are not values to return.
@@ -262,14 +259,11 @@ final class UnknownReadFinder {
               .filter(cell -> !isTested.test(cell.column()))
               .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
               .toList();
-      reads.add(
-          new UnknownRead(
-              statement.event().getId(),
-              database.createResource(key, ""),
-              false,
-              "the recording does not show column " + cells.get(0).column() + " of " + key,
-              describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
-              placeholders.size() == cells.size() ? placeholders : List.of()));
+      addUnknownRows(
+          statement,
+          scan,
+          "column " + cells.get(0).column() + " of",
+          placeholders.size() == cells.size() ? placeholders : List.of());
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
         && knowledge
@@ -288,6 +282,30 @@ final class UnknownReadFinder {
               + "` compares the service's replayed clock with the database's real clock",
           "take both times from one clock");
     }
+  }
+
+  private void addUnknownRows(
+      BoundStatement statement, BoundScan scan, String part, List<Placeholder> placeholders) {
+    Row lookup = scan.getEqualities();
+    String key = scan.table().formatPredicateKey(lookup);
+    reads.add(
+        new UnknownRead(
+            statement.event().getId(),
+            database.createResource(key, ""),
+            false,
+            "the recording does not show " + part + " " + key,
+            describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
+            placeholders,
+            scan.table().uniqueKeys().stream()
+                .filter(lookup::hasValues)
+                .flatMap(List::stream)
+                .filter(column -> SqlKeys.isSelective(column, lookup.getValue(column)))
+                .map(
+                    column ->
+                        SqlKeys.formatKey(
+                            scan.scan().table(), Map.of(column, lookup.getValue(column))))
+                .findFirst()
+                .orElse("")));
   }
 
   private static boolean storesServiceTime(BoundStatement write, BoundScan scan) {
