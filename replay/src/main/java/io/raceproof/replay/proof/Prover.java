@@ -45,9 +45,6 @@ public final class Prover {
           Verdict.Refuted.class,
           Verdict.Ordered.class);
 
-  private static final Function<Planner, ReplayPlan> PAIR_SELECTOR =
-      planner -> planner.planPair().orElseThrow();
-
   private final Testbed testbed;
   private final StoreSet stores;
   private final Declarations declarations;
@@ -59,7 +56,7 @@ public final class Prover {
   private @Nullable Schedule lastHarmfulSchedule;
 
   /** Derives the last explored plan for a variant of its candidate. */
-  private Function<Planner, ReplayPlan> lastPlanSelector = PAIR_SELECTOR;
+  private Function<Planner, ReplayPlan> lastPlanSelector = Prover::selectPair;
 
   public Prover(
       Testbed testbed,
@@ -114,7 +111,7 @@ public final class Prover {
   private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
     try {
       Planner planner = new Planner(candidate, declarations, testbed::canStartService);
-      lastPlanSelector = PAIR_SELECTOR;
+      lastPlanSelector = Prover::selectPair;
       Verdict verdict =
           planner.planPair().map(pair -> provePlan(candidate, pair, recordedBuild)).orElse(ORDERED);
       if (verdict instanceof Verdict.Inconclusive doubt && doubt.missingOperation() != null) {
@@ -173,6 +170,10 @@ public final class Prover {
     return explorePlan(
         plan,
         new Exploration.Options(readers, recordedBuild, provenCauses, ProcessReuse.WARM, null));
+  }
+
+  private static ReplayPlan selectPair(Planner planner) {
+    return planner.planPair().orElseThrow();
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
