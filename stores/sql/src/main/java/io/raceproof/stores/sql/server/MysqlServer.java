@@ -239,6 +239,8 @@ final class MysqlServer implements SqlServer {
         new ArrayList<>(
             List.of(
                 program.toString(), "--no-defaults", "--datadir=" + process.getDataDirectory()));
+    // A starting server deletes all temporary tables in its tmpdir, including other servers'.
+    command.add("--tmpdir=" + process.getTemporaryDirectory());
     command.addAll(STORAGE_OPTIONS);
     command.addAll(options);
     return command;

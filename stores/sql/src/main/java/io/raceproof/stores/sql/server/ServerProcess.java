@@ -72,6 +72,10 @@ public final class ServerProcess implements Closeable {
                     "install " + alternatives[0] + " on the sandbox nodes"));
   }
 
+  String getTemporaryDirectory() {
+    return directory.toString();
+  }
+
   String getDataDirectory() {
     return directory.resolve("data").toString();
   }
