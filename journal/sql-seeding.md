@@ -53,3 +53,19 @@ An average was seeded as one row with that value, which a `bigint` refuses. It i
 
 Noise is found by repeating a run, so `NOW()` in whole seconds differed at random. A frozen clock would make `updated_at` a broken version token and
 invent a lost update. MySQL's clock therefore advances 1 ms per statement from a fixed start. PostgreSQL's cannot be set; with a `timestamp(0)` column, a perturbed run waits a second.
+
+## Rows that only other requests show
+
+Blind set 2 left the bug `splitshipment` inconclusive: only its serial runs update a row that no statement of the candidate reads. The
+existing lookup sought only reads, by the same process, under the whole predicate's key. It now falls back to any process's accesses to one
+term of the row's unique key, and an earlier `INSERT` adds its row with the schema's constant defaults.
+
+| Flow (one run each) | Before | After |
+|---|---|---|
+| `splitshipment` | Inconclusive | Confirmed |
+| `escrow`, `lockout` | 1 inconclusive each | None |
+| `productcard` | 2 inconclusive, for `price` | 2 inconclusive, for `updated_at`, whose default `now()` no recording shows |
+
+A write under another key may lie between the `INSERT` and the race. So a default is not used for a column that a recorded statement
+filters on, or if the row contradicts a recorded cell. Counts that no derived rows reproduce are another kind, and remain open.
+No index covers keys, so the 512 searched batches span less time as a cluster gets busier.
