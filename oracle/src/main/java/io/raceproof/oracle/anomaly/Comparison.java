@@ -183,13 +183,29 @@ public final class Comparison {
                             .anyMatch(cell -> cell.resource().equals(write.getResource())));
   }
 
-  /** Whether {@code actor}, in {@code run}, reads a key like one that {@code action} writes when it runs alone. */
-public boolean readsTargetOf(Behavior.Action action, Observation run, int actor) {
- return getSoloRun(actor).streamAccesses(actor).filter(write -> write.isWrite() && write.getFrames().equals(action.frames()) && (action.table().isEmpty() || action.table().equals(getLaboratory().getPattern(write.getKey()))))
-   .anyMatch(write -> run.streamAccesses(actor).anyMatch(read -> read.getType().isRead() && haveSamePattern(read.getKey(), write.getKey())));
-}
+  /**
+   * Whether {@code actor}, in {@code run}, reads a key like one that {@code action} writes when it
+   * runs alone.
+   */
+  public boolean readsTargetOf(Behavior.Action action, Observation run, int actor) {
+    return getSoloRun(actor)
+        .streamAccesses(actor)
+        .filter(
+            write ->
+                write.isWrite()
+                    && write.getFrames().equals(action.frames())
+                    && (action.table().isEmpty()
+                        || action.table().equals(getLaboratory().getPattern(write.getKey()))))
+        .anyMatch(
+            write ->
+                run.streamAccesses(actor)
+                    .anyMatch(
+                        read ->
+                            read.getType().isRead()
+                                && haveSamePattern(read.getKey(), write.getKey())));
+  }
 
-public Behavior getSoloBehavior(int actor) {
+  public Behavior getSoloBehavior(int actor) {
     return getSoloRun(actor).getBehavior(actor);
   }
 

@@ -120,7 +120,9 @@ public record DerivedWrites(Comparison comparison) {
    * actor did first.
    */
   private boolean omitsWork(Observation serial, int actor) {
-return serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor)).stream().anyMatch(action -> comparison.readsTargetOf(action, serial, actor)); }
+    return serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor)).stream()
+        .anyMatch(action -> comparison.readsTargetOf(action, serial, actor));
+  }
 
   /** All references agree on the value, and a reader shows that the suspect run stored another. */
   private boolean isWrongForReader(Cell cell) {

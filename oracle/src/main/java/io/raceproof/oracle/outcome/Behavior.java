@@ -25,8 +25,9 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
   /**
    * A write or call, without its values.
    *
-   * @param table tells apart the writes of one commit; empty in a store whose keys may hold any word as an id
- * @param detached whether no client waits for it
+   * @param table tells apart the writes of one commit; empty in a store whose keys may hold any
+   *     word as an id
+   * @param detached whether no client waits for it
    */
   public record Action(List<CodeFrame> frames, String table, boolean detached) {}
 

@@ -6,6 +6,7 @@ import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -314,18 +315,19 @@ public final class Observation {
             streamAccesses(actor)
                 .filter(StepAccess::isWrite)
                 .map(
-                    write ->
-                        createAction(
-                            write.getEvent(), findTable(write.getKey(), laboratory))),
+                    write -> createAction(write.getEvent(), findTable(write.getKey(), laboratory))),
             calls.stream()
                 .filter(call -> call.getActor() == actor)
                 .map(call -> createAction(call.getEvent(), "")))
         .collect(Collectors.toSet());
   }
 
-  private static String findTable(Resource key, Laboratory laboratory) { String pattern = laboratory.getPattern(key); return pattern.endsWith(KeyPattern.inferPattern(key.key())) ? "" : pattern; }
+  private static String findTable(Resource key, Laboratory laboratory) {
+    String pattern = laboratory.getPattern(key);
+    return pattern.endsWith(KeyPattern.inferPattern(key.key())) ? "" : pattern;
+  }
 
-private static Behavior.Action createAction(Event event, String table) {
+  private static Behavior.Action createAction(Event event, String table) {
     return new Behavior.Action(event.site().frames(), table, event.task().detached());
   }
 
