@@ -152,6 +152,10 @@ public final class Prover {
     return plans;
   }
 
+  private static ReplayPlan selectPair(Planner planner) {
+    return planner.planPair().orElseThrow();
+  }
+
   private Verdict provePlan(Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
     if (plan.actors().size() == 2) {
       if (isOrderedFromOutside(plan)) {
