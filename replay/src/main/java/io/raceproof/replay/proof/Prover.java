@@ -176,10 +176,6 @@ public final class Prover {
         new Exploration.Options(readers, recordedBuild, provenCauses, ProcessReuse.WARM, null));
   }
 
-  private static ReplayPlan selectPair(Planner planner) {
-    return planner.planPair().orElseThrow();
-  }
-
   private boolean isOrderedFromOutside(ReplayPlan plan) {
     OutsideOrder order = new OutsideOrder(plan);
     return order.rulesOutHarm()
