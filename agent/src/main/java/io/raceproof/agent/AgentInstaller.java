@@ -64,7 +64,8 @@ public final class AgentInstaller {
     }
     SiteCapture.openBacktraces(instrumentation);
     Weaver.install(instrumentation, agentJar, hooks, AgentRuntime.getBackend());
-    instrumentation.addTransformer(new CallSiteTransformer(AgentRuntime.getBackend()));
+    instrumentation.addTransformer(
+        new CallSiteTransformer(AgentRuntime.getBackend(), AgentRuntime.getBackend().isReplay()));
   }
 
   /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */

@@ -67,7 +67,10 @@ public final class HarmOracle {
       return new Judgment.Undecided(
           "The requests cannot run one after the other, so there is no reference outcome", "");
     }
-    if (isSerial(compareRun(suspect, context.observer()::observeRaw))) {
+    // Unmasked answers cannot show a refusal, so only full orders are references until masking.
+    Comparison raw = new Comparison(context, suspect, context.observer()::observeRaw);
+    raw.addReferences(Set.of());
+    if (isSerial(raw)) {
       return new Judgment.Harmless();
     }
     context
@@ -82,7 +85,7 @@ public final class HarmOracle {
                 subject.equals(suspect)
                     ? context.observer().observeByTemplates(subject)
                     : context.observer().observeMasked(subject));
-    // The estimate's answers are unmasked, so they cannot show a refusal.
+
     estimate.addReferences(Set.of());
     boolean serialPaths =
         estimate
@@ -101,7 +104,8 @@ public final class HarmOracle {
     if (serialPaths && isSerial(estimate)) {
       return new Judgment.Harmless();
     }
-    Comparison comparison = compareRun(suspect, context.observer()::observeMasked);
+    Comparison comparison = new Comparison(context, suspect, context.observer()::observeMasked);
+    comparison.addReferences(Set.of(Acceptance.REFUSED));
     List<?> key = summarizeOutcome(comparison.getSuspect());
     Judgment known = judgmentsByOutcome.get(key);
     Judgment judgment =
@@ -150,12 +154,6 @@ public final class HarmOracle {
             .map(outcome::getBehavior)
             .map(behavior -> List.of(behavior.answer(), behavior.listOperationKeys()))
             .toList());
-  }
-
-  private Comparison compareRun(Subject subject, Function<Subject, Observation> observation) {
-    Comparison comparison = new Comparison(context, subject, observation);
-    comparison.addReferences(Set.of(Acceptance.REFUSED));
-    return comparison;
   }
 
   /** The common case, which needs no experiment. */

@@ -67,11 +67,22 @@ public abstract class ServiceFixture {
   /** {@code settings} are added to the service's catalog entry. */
   protected final Path writeConfiguration(String name, Map<String, Object> settings)
       throws IOException {
+    return writeConfiguration(name, settings, List.of());
+  }
+
+  protected final Path writeConfiguration(
+      String name, Map<String, Object> settings, List<String> businessKeys) throws IOException {
     Path file = directory.resolve(name + ".json");
     Map<String, Object> entry = new HashMap<>(settings);
     entry.put("command", Commands.buildProcess(JAVA, listArguments()).command());
     entry.put("port", servicePort);
-    Json.MAPPER.writeValue(file.toFile(), Map.of("services", Map.of("scenarios", entry)));
+    Json.MAPPER.writeValue(
+        file.toFile(),
+        Map.of(
+            "services",
+            Map.of("scenarios", entry),
+            "resources",
+            businessKeys.stream().map(keys -> Map.of("keys", keys, "kind", "business")).toList()));
     return file;
   }
 

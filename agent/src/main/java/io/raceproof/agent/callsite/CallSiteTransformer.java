@@ -37,10 +37,11 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     "io.github.resilience4j.retry."
   };
 
-  private final Replacements replacements = new Replacements();
+  private final Replacements replacements;
   private final UnwatchedCounter unwatched;
 
-  public CallSiteTransformer(UnwatchedCounter unwatched) {
+  public CallSiteTransformer(UnwatchedCounter unwatched, boolean replay) {
+    replacements = new Replacements(replay);
     this.unwatched = unwatched;
   }
 

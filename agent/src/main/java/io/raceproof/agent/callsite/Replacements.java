@@ -1,5 +1,6 @@
 package io.raceproof.agent.callsite;
 
+import java.lang.management.RuntimeMXBean;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.InstantSource;
@@ -34,12 +35,20 @@ final class Replacements {
 
   record Replacement(String holder, String descriptor, boolean takesCaller) {}
 
-  private final Map<String, Rule> rulesByOwner = new HashMap<>();
+  private final Map<String, List<Rule>> rulesByOwner = new HashMap<>();
 
   /** Filled on demand, since reflection loads the types in all of a holder's signatures. */
   private final Map<Class<?>, Set<String>> methodsByHolder = new ConcurrentHashMap<>();
 
-  Replacements() {
+  Replacements(boolean replay) {
+    if (replay) {
+      addRule(
+          ProcessCalls.class,
+          "lang/Thread lang/ProcessHandle lang/management/RuntimeMXBean",
+          Thread.class,
+          ProcessHandle.class,
+          RuntimeMXBean.class);
+    }
     addRule(
         TimeCalls.class,
         "lang/System time/Instant time/Clock time/InstantSource util/Calendar",
@@ -63,10 +72,11 @@ final class Replacements {
 
   /** Whether a class that references this method may have a call to rewrite. */
   boolean mayReplace(String owner, String name) {
-    Rule rule = rulesByOwner.get(owner);
-    for (String method : rule == null ? Set.<String>of() : getMethods(rule)) {
-      if (method.startsWith(name)) {
-        return true;
+    for (Rule rule : rulesByOwner.getOrDefault(owner, List.of())) {
+      for (String method : getMethods(rule)) {
+        if (method.startsWith(name)) {
+          return true;
+        }
       }
     }
     return (name.equals("now") && owner.startsWith("java/time/")) || owner.equals("java/util/Date");
@@ -74,15 +84,13 @@ final class Replacements {
 
   @Nullable Replacement findForCall(
       String owner, String name, String descriptor, boolean isStatic) {
-    Rule rule = rulesByOwner.get(owner);
-    if (rule == null) {
-      return null;
-    }
-    String suffix =
-        rule.takesCaller ? descriptor.substring(1).replace(")", "I)") : descriptor.substring(1);
-    for (String receiver : isStatic ? List.of("") : rule.receivers) {
-      if (getMethods(rule).contains(name + "(" + receiver + suffix)) {
-        return new Replacement(rule.getHolder(), "(" + receiver + suffix, rule.takesCaller);
+    for (Rule rule : rulesByOwner.getOrDefault(owner, List.of())) {
+      String suffix =
+          rule.takesCaller ? descriptor.substring(1).replace(")", "I)") : descriptor.substring(1);
+      for (String receiver : isStatic ? List.of("") : rule.receivers) {
+        if (getMethods(rule).contains(name + "(" + receiver + suffix)) {
+          return new Replacement(rule.getHolder(), "(" + receiver + suffix, rule.takesCaller);
+        }
       }
     }
     return null;
@@ -109,7 +117,9 @@ final class Replacements {
     }
     boolean recordsValues = holder == TimeCalls.class || holder == RandomCalls.class;
     for (String owner : owners.split(" ", -1)) {
-      rulesByOwner.put("java/" + owner, new Rule(holder, receivers, recordsValues));
+      rulesByOwner
+          .computeIfAbsent("java/" + owner, unused -> new ArrayList<>())
+          .add(new Rule(holder, receivers, recordsValues));
     }
   }
 }

@@ -94,6 +94,10 @@ public interface Backend extends UnwatchedCounter {
     return realValue;
   }
 
+  default boolean isPerturbed(Task task) {
+    return false;
+  }
+
   /** Performs a sleep of application code. Returns false if the real sleep must still happen. */
   default boolean sleepVirtually(long nanos) throws InterruptedException {
     return false;

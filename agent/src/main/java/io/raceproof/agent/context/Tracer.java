@@ -92,6 +92,14 @@ public final class Tracer {
     return task == null ? realValue : task.consumeValue(source, callerHash, realValue);
   }
 
+  /**
+   * Whether the current task is replayed with {@link io.raceproof.protocol.run.Perturbation#ALL}.
+   */
+  public static boolean isPerturbed() {
+    Task task = getCurrentTask();
+    return task != null && AgentRuntime.getBackend().isPerturbed(task);
+  }
+
   /** Ends the tasks of the calling thread, which is about to terminate. */
   public static void endThread() {
     ThreadContext.getCurrent().top.leaveTrace();

@@ -158,6 +158,12 @@ public final class ReplayBackend implements Backend {
   }
 
   @Override
+  public boolean isPerturbed(Task task) {
+    TaskValueSource values = time.findValues(task);
+    return values != null && values.isPerturbed();
+  }
+
+  @Override
   public boolean sleepVirtually(long nanos) throws InterruptedException {
     time.sleep(nanos);
     return true;

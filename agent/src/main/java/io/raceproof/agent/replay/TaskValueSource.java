@@ -54,6 +54,10 @@ final class TaskValueSource {
     }
   }
 
+  boolean isPerturbed() {
+    return perturbation == Perturbation.ALL;
+  }
+
   synchronized long supplyValue(Source source, int callerHash) {
     long value = takeValue(source, callerHash);
     if (perturbation == Perturbation.NONE) {

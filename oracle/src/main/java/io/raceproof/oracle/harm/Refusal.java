@@ -10,9 +10,11 @@ import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -140,10 +142,19 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                                     .anyMatch(
                                         write ->
                                             write.resource().overlaps(read.getResource())
-                                                && comparison.haveSamePattern(
+                                                && selectsKey(
                                                     read.getKey(),
                                                     comparison.findConcreteKey(cell)))))
         .toList();
+  }
+
+  /**
+   * Whether {@code predicate} is a filter on the table of {@code key}, or a listing that matches
+   * it.
+   */
+  private boolean selectsKey(Resource predicate, Resource key) {
+    return comparison.haveSamePattern(predicate, key)
+        || new Glob(predicate.key()).matches(key.key());
   }
 
   /**

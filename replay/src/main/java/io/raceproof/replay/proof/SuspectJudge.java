@@ -5,6 +5,8 @@ import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
 final class SuspectJudge {
   private static final int MAX_REJECTION_COUNT = 8;
+  private static final int MAX_FOREIGN_HARM_COUNT = 8;
 
   private final RunContext context;
   private final ReplayPlan plan;
@@ -32,6 +35,7 @@ final class SuspectJudge {
   private final List<ProofChecker.Rejection> rejections = new ArrayList<>();
   private @Nullable TrialJudge trial;
   private Verdict.@Nullable Benign benign;
+  private int foreignHarmCount;
 
   SuspectJudge(
       RunContext context,
@@ -74,6 +78,13 @@ final class SuspectJudge {
     if (trial == null) {
       trial = new TrialJudge(context, references, options);
     }
+    if (foreignHarmCount >= MAX_FOREIGN_HARM_COUNT && hasSerialContestedState(suspect)) {
+      doubts.accept(
+          new Verdict.Inconclusive(
+              "Most schedules harm another key, so those that leave the contested key unharmed were not judged",
+              "fix the other race between these endpoints"));
+      return Optional.empty();
+    }
     TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
     Judgment judgment = first.judgment();
     if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
@@ -85,12 +96,27 @@ final class SuspectJudge {
       if (options.recordedBuild() || runsRecordedBuilds()) {
         doubts.accept(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
       }
+    } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
+      foreignHarmCount++;
     } else if (judgment instanceof Judgment.Harmful harmful
-        && rejections.size() < MAX_REJECTION_COUNT
-        && !belongsToAnotherSignature(harmful)) {
+        && rejections.size() < MAX_REJECTION_COUNT) {
       return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));
     }
     return Optional.empty();
+  }
+
+  private boolean hasSerialContestedState(RunResult suspect) {
+    return references.listOrders().stream()
+        .filter(order -> order.size() == plan.actors().size())
+        .map(order -> listContestedValues(references.getResult(order)))
+        .anyMatch(listContestedValues(suspect)::equals);
+  }
+
+  private List<StoredValue> listContestedValues(RunResult result) {
+    return result.run().finalState().entries().stream()
+        .filter(entry -> plan.isContested(entry.key().key()))
+        .map(StoreState.Entry::value)
+        .toList();
   }
 
   /** After a rejection the search goes on, because another schedule may give a valid proof. */

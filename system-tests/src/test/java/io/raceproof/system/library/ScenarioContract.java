@@ -77,7 +77,8 @@ abstract class ScenarioContract extends ServiceFixture {
     return findings
         .valueStream()
         .filter(finding -> finding.required("state").asText().equals(state))
-        .map(finding -> finding.required("resources").path(0).asText().split(":", 2)[0])
+        .flatMap(finding -> finding.required("resources").valueStream())
+        .map(resource -> resource.asText().split(":", 2)[0])
         .distinct()
         .toList();
   }

@@ -27,6 +27,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdict on each {@link OrderFlow}, from the agent to the findings. */
 class SqlReplayIT extends ServiceFixture {
+  /** No response shows the extra row of these flows, so only a declaration makes it a harm. */
+  private static final List<OrderFlow> DECLARED_FLOWS =
+      List.of(
+          OrderFlow.PAYMENT,
+          OrderFlow.DEFAULTED_PAYMENT,
+          OrderFlow.LISTED_SHIPMENT,
+          OrderFlow.LISTED_REFUND,
+          OrderFlow.DEFAULT_FLAG);
+
   private final HttpClient client = HttpClient.newHttpClient();
   private String url = "";
 
@@ -42,7 +51,12 @@ class SqlReplayIT extends ServiceFixture {
         SqlFixture.execute(connection, OrderFlow.listProductionStatements().toArray(String[]::new));
       }
       startService(
-          writeConfiguration("cluster", Map.of("databases", Map.of("shop", "schema.sql"))));
+          writeConfiguration(
+              "cluster",
+              Map.of("databases", Map.of("shop", "schema.sql")),
+              DECLARED_FLOWS.stream()
+                  .map(flow -> flow.name().toLowerCase(Locale.ROOT) + "_rows:id=*")
+                  .toList()));
       for (int id = 1000; id < 1008; id++) {
         for (OrderFlow flow : OrderFlow.values()) {
           sendRequests(flow + "/create/" + id, 1);
@@ -69,6 +83,9 @@ class SqlReplayIT extends ServiceFixture {
     assertThat(listFlows(findings, "confirmed|refuted|inconclusive"))
         .as("%s", findings)
         .contains(OrderFlow.values());
+    assertThat(listFlows(findings, "inconclusive"))
+        .contains(
+            OrderFlow.LISTED_REMARK, OrderFlow.REMARK_WITH_AMOUNT, OrderFlow.LISTED_TRANSITION);
     assertThat(findings.toString())
         .contains("unique_row_rows has UNIQUE (parent) in production, but not in the sandbox");
   }
