@@ -12,10 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Judges recorded runs of real services. Files of different seeds hold the same flows under other
- * names, ids, amounts and status codes.
- */
+/** Judges the recorded runs of real services in {@code corpus/recorded}. */
 class RecordedCorpusTest {
   static List<Path> listCorpusFiles() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("../corpus/recorded"))) {

@@ -105,7 +105,8 @@ public final class SampleService {
               PasswordEncoderFactories.createDelegatingPasswordEncoder()
                   .matches("redacted", "{noop}" + exchange.getRequestURI().getPath()));
       case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
-      case "/update-timestamp" -> FrameworkCalls.generateUpdateTimestamp();
+      case "/process" -> ProcessHandle.current().pid() + " " + new Thread("worker-3").getName();
+case "/update-timestamp" -> FrameworkCalls.generateUpdateTimestamp();
       case "/load-balancer" -> FrameworkCalls.chooseAddresses();
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();
