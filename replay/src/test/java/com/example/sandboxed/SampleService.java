@@ -106,7 +106,7 @@ public final class SampleService {
                   .matches("redacted", "{noop}" + exchange.getRequestURI().getPath()));
       case "/values" -> System.currentTimeMillis() + " " + UUID.randomUUID();
       case "/process" -> ProcessHandle.current().pid() + " " + new Thread("worker-3").getName();
-case "/update-timestamp" -> FrameworkCalls.generateUpdateTimestamp();
+      case "/update-timestamp" -> FrameworkCalls.generateUpdateTimestamp();
       case "/load-balancer" -> FrameworkCalls.chooseAddresses();
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();

@@ -14,8 +14,8 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.http.RecordedRequest;
-import io.raceproof.sandbox.isolation.RunConfined;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.sandbox.isolation.RunConfined;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -218,18 +218,21 @@ class LocalTestbedIT {
     assertThat(fixture.takeResponses()).containsExactly("7 00000000-006a-cfc0-0000-0000006acfc0");
   }
 
-  @Test void onlyAPerturbedRunAltersProcessAndThreadIds() throws IOException {
-TestbedFixture fixture = TestbedFixture.startRun(FIRST);
-fixture.injectRequest(FIRST, 1, "/process");
-String[] actual = fixture.takeResponses().get(0).split(" ", -1);
-assertThat(actual[1]).isEqualTo("worker-3");
+  @Test
+  void onlyAPerturbedRunAltersProcessAndThreadIds() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    fixture.injectRequest(FIRST, 1, "/process");
+    String[] actual = fixture.takeResponses().get(0).split(" ", -1);
+    assertThat(actual[1]).isEqualTo("worker-3");
 
-fixture.getTestbed().endRun();
-fixture.getTestbed().beginRun(List.of(), Perturbation.ALL);
-fixture.injectRequest(FIRST, 1, "/process");
-assertThat(fixture.takeResponses().get(0).split(" ", -1)).hasSize(2).doesNotContain(actual); }
+    fixture.getTestbed().endRun();
+    fixture.getTestbed().beginRun(List.of(), Perturbation.ALL);
+    fixture.injectRequest(FIRST, 1, "/process");
+    assertThat(fixture.takeResponses().get(0).split(" ", -1)).hasSize(2).doesNotContain(actual);
+  }
 
-@Test void hibernateTimestampFollowsTheRecording() throws IOException {
+  @Test
+  void hibernateTimestampFollowsTheRecording() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
     fixture.injectRequest(FIRST, 1, "/update-timestamp");
     assertThat(fixture.takeResponses()).containsExactly("" + TestbedFixture.START_MICROS / 1000);
