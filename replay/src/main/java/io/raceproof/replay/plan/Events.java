@@ -58,6 +58,12 @@ public final class Events {
     return MessageLink.shareOrderingKey(first.messages(), second.messages());
   }
 
+  public static boolean reachesConsumer(Event publish, Event entry) {
+    return Events.isDelivery(entry)
+        && entry.operation().protocol() == publish.operation().protocol()
+        && StoreDrivers.getBrokerDriver(publish).reachesConsumer(publish, entry);
+  }
+
   /** Whether the events access one resource and at least one of them may write it. */
   public static boolean conflict(Event first, Event second) {
     return hasAccessPair(

@@ -59,6 +59,26 @@ public record ReplayPlan(
         .anyMatch(access -> access.type().isWrite() && access.resource().overlaps(contested));
   }
 
+  /**
+   * Whether each recorded message of the actors has a recorded delivery to each of its consumers.
+   */
+  public boolean hasAllDeliveries() {
+    return eventsByActor.stream()
+        .flatMap(List::stream)
+        .filter(Events::isPublish)
+        .allMatch(
+            publish ->
+                recording.listDeliveries(publish).stream()
+                    .map(Event::site)
+                    .toList()
+                    .containsAll(
+                        recording
+                            .streamEvents()
+                            .filter(entry -> Events.reachesConsumer(publish, entry))
+                            .map(Event::site)
+                            .toList()));
+  }
+
   public List<Integer> listActors() {
     return IntStream.range(0, actors.size()).boxed().toList();
   }

@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,7 @@ public final class Prover {
         verdict =
             planner
                 .planPublishers()
-                .map(plan -> provePlan(candidate, plan, recordedBuild))
+                .flatMap(plan -> provePublishers(candidate, plan, recordedBuild))
                 .orElse(verdict);
       }
       boolean withFurtherActors =
@@ -142,6 +143,13 @@ public final class Prover {
     } catch (SandboxException e) {
       return e.toVerdict();
     }
+  }
+
+  /** A delivery that is borrowed from the other actor may serialize the pair, and hide its harm. */
+  private Optional<Verdict> provePublishers(
+      Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
+    return Optional.of(provePlan(candidate, plan, recordedBuild))
+        .filter(verdict -> verdict instanceof Verdict.Confirmed || plan.hasAllDeliveries());
   }
 
   private static List<ReplayPlan> listWiderPlans(Planner planner, boolean withFurtherActors) {

@@ -78,12 +78,14 @@ final class Deliveries {
             .map(plan.recording()::listDeliveries)
             .orElse(List.of());
     Stream<Event> examples =
-        plan.recording().streamEvents().filter(event -> reachesConsumer(publish.event(), event));
+        plan.recording()
+            .streamEvents()
+            .filter(event -> Events.reachesConsumer(publish.event(), event));
     Set<Site> consumers = new HashSet<>();
     boolean requeued =
         plan.recording()
                 .streamEnclosingEntries(publish.event())
-                .anyMatch(entry -> reachesConsumer(publish.event(), entry))
+                .anyMatch(entry -> Events.reachesConsumer(publish.event(), entry))
             || plan.recording().getTrace(publish.event().position().traceId()).events().isEmpty();
     for (Event entry :
         Stream.concat(recorded.stream(), examples)
@@ -116,12 +118,6 @@ final class Deliveries {
     broadcasts.addPublish(publish);
     pending.removeIf(broadcasts::tryAddMessage);
     pending.sort(Comparator.comparing(message -> !rewindsQueue(message.publish())));
-  }
-
-  private static boolean reachesConsumer(Event publish, Event entry) {
-    return Events.isDelivery(entry)
-        && entry.operation().protocol() == publish.operation().protocol()
-        && StoreDrivers.getBrokerDriver(publish).reachesConsumer(publish, entry);
   }
 
   private static boolean rewindsQueue(@Nullable Event publish) {
