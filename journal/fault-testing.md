@@ -281,3 +281,52 @@ copies them, which roughly doubles the repair traffic of a restart; that cost wa
 exchange of batch ids, since a stale disk looks intact.
 
 The aim of 200 faults without a violation on one commit was missed again.
+
+## Third review
+
+It was made by a reviewer who had written none of the product or its tests. The corrections below have had no review of their own.
+
+Promises 1 to 5 and the agent's half of promise 6 each have rules that use the clients' record, and `PromiseCheckerTest` breaks each. Three limits remain:
+a request counts as blocked only after 30 s, only `IsolationIT` tests the sandbox, and a reader's finding on a late race's key passes for the writers'.
+
+| Change since 0.1.0 | Verdict | Now |
+|---|---|---|
+| No completeness during a wrong retirement | Too wide: it excused every emitter of the service until all overlapping faults had ended | Only the retired emitter, until it is live again |
+| A vanished host's emitter counts until it is retired | Sound: nothing distinguishes it from a pause, and the alert is required | |
+| An unobservable simulated death needs only an alert | Too wide: the collectors' own reports decided what was observable, so a prober that never ran would pass | The initial emitters must be retired regardless, unless their hosts vanished |
+| Drains are never prolonged; an instance paused for 130 s gets no requests | Sound: both would fail on the test's own timeouts, and the short faults are unchanged | |
+| Bundles are compared with letters and digits masked | Too wide: a wrong method, path or amount passed | Only header values, by character class, and the card number |
+| The observer expands grouped findings | As strict | |
+| An empty disk with a paused peer is never prolonged | It removed a failing workload, and with it the other rules' checks | Prolonged again. 2 of 400 histories then failed (seeds 138 and 366), both on the stated limit. Only races from 15 s before the loss to the end of its second are exempt, and only from durability |
+| The replay delay is divided by five after a long fault | It changed a failing test's timing | Removed. None of the 400 histories failed for it, but a larger run may |
+| `ClusterClockTest` allows 4 latencies, not 3 | Sound: the spread is now twice a distance from the median, and each pair's real error is still bounded. A healthy cluster's uncertainty did grow | |
+| `ExampleServiceTest` finds examples from another server | Sound: a new requirement, and another database is still excluded | |
+| `OverloadTest` requires complete candidates at every factor | Stricter | |
+
+Copies were never counted after a disk loss, so seed 501 had needed a second loss to show the missing repair. They are now counted once all nodes are ready.
+That rule has not been run against a build without `8231545`.
+
+### Runs
+
+Each ran once, with the default settling time.
+
+| Build | Seed | Run | Result |
+|---|---|---|---|
+| `9509928` | 501 | The 24 older kinds | No batch was lost in the sequence that had lost them. 14 other violations, below |
+| `9509928` | 701 | `upgrade` from 0.1.0 | 3 races without a finding, 2 `inconclusive` |
+| `9509928` | 702, 703 | `destroy`, `withhold` | No violation |
+| `23da4b8` with the narrowed rules | 801 | Disk losses and wrong retirements | No violation |
+| `3d7b315` with both fixes below | 704 | `offline_upgrade` from 0.1.0 | 3 races without a finding, 1 `inconclusive` |
+| The same | 705 | `overload` | No violation |
+| `630f3f7` | 901, 902 | All kinds, with three groups of 130 s | No violation in 55 faults. Four replays were retried after a failed lookup |
+
+| Violation | Cause | State |
+|---|---|---|
+| 501: 11 reports after up to 636 s | The load average reached 220, partly from the review's own builds and simulations, and the API gave no status for four minutes. At least three of these races were also `inconclusive` for minutes, because the worker's lookup of readers had found no leader | The worker now delivers no verdict after a failed lookup, and the job runs again. The stall is not fixed |
+| 501: a rolling restart timed out, which counts for its three faults | At that load a collector took 75 s to start, and was then ejected for round trips of 20 s | Open. The repair traffic that `8231545` adds to each restart may contribute; that is unmeasured |
+| 701: 2 replays threw `FormatException` | A 0.1.0 agent's reader example got the candidate's store identity in place of its address | Fixed |
+| 701, 704: 3 races each without a finding | One writer had the old agent and one the new, and they identify the store differently | Open, and in the changelog |
+| 704: a race between two new agents was `inconclusive`, since its harm "remains when the requests do not overlap" | Unknown. Its readers had the old agent, but so did those of the next race, which was reported | Open |
+
+In the rolling upgrade, old and new collectors rejected each other, so two nodes took over 60 s to be ready, and the old worker could complete no job.
+Neither lost a batch or stored a verdict.
