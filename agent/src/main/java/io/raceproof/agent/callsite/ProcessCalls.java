@@ -1,6 +1,7 @@
 package io.raceproof.agent.callsite;
 
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.protocol.run.Perturbation;
 import java.lang.management.RuntimeMXBean;
 
 /**
@@ -8,7 +9,6 @@ import java.lang.management.RuntimeMXBean;
  * their results, so that the oracle masks data derived from them. See {@link Replacements}.
  */
 public final class ProcessCalls {
-  private static final long PERTURBED_ID_OFFSET = 1111;
 
   private ProcessCalls() {}
 
@@ -29,10 +29,12 @@ public final class ProcessCalls {
   }
 
   private static String perturbName(String name) {
-    return Tracer.isPerturbed() ? name.replaceAll("[0-9]+", "9$0") : name;
+    return Tracer.isPerturbed()
+        ? name.replaceAll("[0-9]+", Perturbation.PROCESS_ID_PREFIX + "$0")
+        : name;
   }
 
   private static long perturbId(long id) {
-    return Tracer.isPerturbed() ? id + PERTURBED_ID_OFFSET : id;
+    return Long.parseLong(perturbName(Long.toString(id)));
   }
 }

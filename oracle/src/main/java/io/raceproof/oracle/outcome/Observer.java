@@ -270,11 +270,15 @@ public final class Observer {
                     .containsAll(listConsumedValues(raw, actor)))) {
       return List.of();
     }
-    Observation masked =
-        new Observation(
-            subject, raw.getRun(), findRepetition(experiment, raw.getRun()), rawSettings);
+    Run repetition = findRepetition(experiment, raw.getRun());
+    Observation masked = new Observation(subject, raw.getRun(), repetition, rawSettings);
+    Observation perturbed = new Observation(subject, repetition, repetition, rawSettings);
     return masked
         .streamCells()
+        .filter(
+            cell ->
+                perturbed.collectWords(cell).stream()
+                    .noneMatch(word -> word.contains(Perturbation.PROCESS_ID_PREFIX)))
         .filter(cell -> cell.element() == null && !masked.agreesOn(cell, raw))
         .filter(cell -> actors.stream().filter(actor -> raw.isWrittenBy(cell, actor)).count() > 1)
         .filter(

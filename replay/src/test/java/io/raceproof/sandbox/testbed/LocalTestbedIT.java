@@ -228,7 +228,10 @@ class LocalTestbedIT {
     fixture.getTestbed().endRun();
     fixture.getTestbed().beginRun(List.of(), Perturbation.ALL);
     fixture.injectRequest(FIRST, 1, "/process");
-    assertThat(fixture.takeResponses().get(0).split(" ", -1)).hasSize(2).doesNotContain(actual);
+    assertThat(fixture.takeResponses().get(0).split(" ", -1))
+        .containsExactly(
+            Perturbation.PROCESS_ID_PREFIX + actual[0],
+            "worker-" + Perturbation.PROCESS_ID_PREFIX + "3");
   }
 
   @Test
