@@ -204,8 +204,15 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                                                       Objects.toString(run.getValue(cell), id))))
                           .toList()
                           .equals(List.of(true, false))
-                      && comparison.getSuspect().getFinalState().entries().stream()
-                          .noneMatch(entry -> entry.key().key().contains(id))
+
+                      // An id that still names a key or a field can still be looked up.
+                      && observer
+                          .observeRaw(comparison.getSuspect().getSubject())
+                          .streamCells()
+                          .filter(Cell::isState)
+                          .map(Cell::resource)
+                          .noneMatch(
+                              stored -> stored.key().contains(id) || stored.field().contains(id))
                       && !observer.dependsOnClock(first.getSubject(), cell);
                 });
   }

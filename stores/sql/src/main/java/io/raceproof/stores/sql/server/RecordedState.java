@@ -211,12 +211,43 @@ final class RecordedState {
                         .min(
                             Comparator.comparing(
                                 row -> row.getVisibleRow(reader).contradicts(cells))))
+            .or(() -> findRereadRow(table, cells, reader, excluded))
             .orElseGet(() -> addObservedRow(table, cells, reader));
     match.observeCells(cells, reader);
     match.addPlaceholders(
         Placeholders.satisfyFilter(scan, reader)
             .withDefaults(Placeholders.permitIncrements(reader)));
     return match;
+  }
+
+  /**
+   * Finds the row among those that the same request has already listed with a broader filter, but
+   * without their keys.
+   */
+  private Optional<RowHistory> findRereadRow(
+      Table table, Row cells, BoundStatement reader, Collection<RowHistory> excluded) {
+    List<BoundScan> broaderScans =
+        completeScans.entrySet().stream()
+            .filter(
+                earlier ->
+                    earlier.getValue().event().position().traceId()
+                        == reader.event().position().traceId())
+            .map(Map.Entry::getKey)
+            .filter(scan -> scan.table().equals(table) && scan.matches(cells))
+            .toList();
+    return streamRows(table)
+        .filter(
+            row ->
+                !excluded.contains(row)
+                    && row.isPreexisting()
+                    && row.getExistence(reader) == Visibility.VISIBLE)
+        .filter(
+            row -> {
+              Row known = row.getVisibleRow(reader);
+              return !known.contradicts(cells)
+                  && broaderScans.stream().anyMatch(scan -> scan.matches(known));
+            })
+        .findFirst();
   }
 
   private static boolean maySelect(BoundScan scan, Row known, Row observed) {
