@@ -45,6 +45,7 @@ abstract class SeedingContract extends RecordingContract {
         "SELECT sum(CASE WHEN status = 'open' THEN amount ELSE -amount END) AS total FROM orders WHERE customer_id = 5",
         "SELECT count(*) FROM customers WHERE id = 5 AND joined_at > now() - INTERVAL '40' YEAR",
         "SELECT count(*) FROM orders WHERE customer_id = 5; SELECT * FROM orders WHERE customer_id = 5 ORDER BY id LIMIT 1",
+        "SELECT amount FROM orders WHERE customer_id = 5; SELECT id FROM orders WHERE customer_id = 5 AND status = 'open'",
         "SELECT avg(quantity) FROM stock",
         "SELECT quantity FROM stock WHERE id = 7; SELECT count(*), avg(quantity) FROM stock",
         "SELECT id FROM customers WHERE email = 'ANN@shop'; SELECT * FROM customers WHERE email = 'ann@shop'",
