@@ -129,3 +129,9 @@ The later commit `eaf0bf4` ran only `--seconds 150 --seed 515`: 13 faults, with 
 ## Simulation
 
 At `d1ce3ab`, seeds 0 to 4,999 with consecutive faults and 5,000 to 9,999 with overlapping ones had no violation.
+
+## Accuracy
+
+Five [blind sets](blind-flows.md) first scored 19 of 20, 14 of 21, 17 of 23, 20 of 22 and 25 of 26 bugs, with 0, 1, 1, 0 and 0 false reports on 22 to 32
+correct flows. A second run of the last had one. Fleet seeds 91 to 95 each gave 29 of 29, with no false report on 467 correct flows, 15% to 20%
+inconclusive findings, and a slowest report of 45 to 59 s on 32 cores.

@@ -51,7 +51,40 @@ report, except that equal ids make two keys copies.
 | Redis corpus, seed 2 | 8 false | Those, and: a failed `SADD` to a dirty set counted as an escaped refusal; a view count in the response counted as an allocated number; a second token was called dangling although it was stored |
 | Seed 3 | 3 false | Two came back through the next row of the table. The third was an orphan record credited with the winner's id |
 
+## What the blind sets and public applications showed
+
+| Wrong verdict | Change |
+|---|---|
+| Two copies of one request counted as competitors | They are one intent if they leave the same state alone, or repeat an idempotency key |
+| A repetition changed only the seconds of a time, so its minutes passed as data | A time is one word |
+| A GET that places an order was taken as read-only | A safe method counts only if the run keeps to it |
+| A fill after `KEYS` and `DEL` had no overwritten write, because the invalidation found no key | The delete that the serial orders send counts |
+| A second share code was reported although both codes resolve | The first fix guarded another branch, and the report came back. An id that still names a key or a field is not lost |
+| A script's other result and an unmasked request number passed as a refusal, so a bug was refuted | Unmasked runs are compared with full orders only |
+| One request read a row with two filters, and the seed took the second for a later insert | The request's earlier complete result is searched first |
+| About 60 schedules that harm another table were each judged in full | After eight, only those that change the contested key are judged, and the rest leave a doubt. Not rerun on that application |
+
+### Thread names
+
+We assumed that an unmasked `PID/thread` stamp causes only questions. Four seeds on 52 machines gave at least three false reports from it, and
+restarts that took up to 104 s. A repetition changes neither value reliably.
+
+- Deterministic names in replay were rejected, because a proof would then run on values that production cannot have.
+- Altering them in the perturbed repetition left two false reports. The test for "depends on the other request" saw another thread
+  after the other request than alone, and its control run agreed by chance.
+- Recording the name as a consumed value would turn that test off for every handler that logs its thread.
+- The alteration is now a fixed prefix of digits, which marks the cell. A value that is cached at start-up is still not altered.
+
+### Tests whose expectation changed
+
+- `SqlReplayIT` expected reports for five extra rows that no response shows. The old oracle told them from remarks by their values. They are now
+  declared, and the three remarks must be questions.
+- `RedisReplayIT` expected two reports for two subscribers that share their faulty lines. They are one report.
+- `receipt-row` keeps its label and is missed in every seed: its duplicate holds no amount, so it equals an audit row with a page.
+
+The oracle has about 7,300 lines. The goal was fewer than the old one's 5,420.
+
 ## Cost
 
 Over 271 recorded trials, a refutation took 12 runs on average, a proof 27 and a benign verdict 36. Judging itself takes about 15 ms
-per trial, so runs are the whole cost. Thread names stay unmasked when a pool reuses a thread, which causes questions but no reports.
+per trial, so runs are the whole cost.
