@@ -319,6 +319,7 @@ Each ran once, with the default settling time.
 | `3d7b315` with both fixes below | 704 | `offline_upgrade` from 0.1.0 | 3 races without a finding, 1 `inconclusive` |
 | The same | 705 | `overload` | No violation |
 | `630f3f7` | 901, 902 | All kinds, with three groups of 130 s | No violation in 55 faults. Four replays were retried after a failed lookup |
+| `630f3f7` | 706, 707 | `clocks`, `churn` | No violation |
 
 | Violation | Cause | State |
 |---|---|---|
