@@ -335,6 +335,8 @@ public final class CollectorNode {
     long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
     List<WindowDefect> defects =
         new ArrayList<>(addEviction(owner.getStatusView(recentMicros)).coverage().defects());
+    // A cached view may start before recentMicros, and even before the retention.
+    defects.removeIf(defect -> defect.endMicros() < recentMicros);
     defects.addAll(lateAccesses.listDefects());
     boolean drained =
         peers.isSelfDraining()
