@@ -45,3 +45,9 @@ An earlier program with the second body took 223 µs before `InertValues` let UU
 name lookup, the inert test and string scanning lead it. Two later changes, one run each: counting a value as inert up to eight digits instead of five
 took a body with seven-digit SKUs from 84 to 48 µs, and trying only the address rule at non-ASCII bytes took random bytes from 59 to 25 ns each.
 Not tried: a vectorized prefilter, and a fast path for URLs.
+
+## A PIN in an export
+
+`PrivacyIT` once found the generated PIN 85610709 in its exports, although the same seed had passed before. The run was near epoch second
+1799419856, so a timestamp in microseconds probably contained those digits. That is an inference: the files were deleted with the test's
+directory. The search for short numbers now skips runs of 13 digits or more, so a recurrence would point to a real leak.

@@ -55,8 +55,13 @@ final class DecodedText {
   List<String> findValues(List<String> values) {
     String all =
         String.join("\n", texts).toLowerCase(Locale.ROOT).replace('+', ' ').replace("\0", "");
+    // A PIN can occur by chance inside one of thousands of timestamps and 64-bit ids.
+    String withoutLongNumbers = all.replaceAll("\\d{13,}", " ");
     return values.stream()
-        .filter(value -> all.contains(value.toLowerCase(Locale.ROOT).replace('+', ' ')))
+        .filter(
+            value ->
+                (value.matches("\\d{1,8}") ? withoutLongNumbers : all)
+                    .contains(value.toLowerCase(Locale.ROOT).replace('+', ' ')))
         .toList();
   }
 
