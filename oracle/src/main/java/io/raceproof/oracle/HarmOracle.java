@@ -93,14 +93,7 @@ public final class HarmOracle {
             .anyMatch(
                 run ->
                     estimate.listDifferences(run).isEmpty()
-                        && estimate
-                            .streamActors()
-                            .allMatch(
-                                actor ->
-                                    run.getBehavior(actor)
-                                        .actions()
-                                        .equals(
-                                            estimate.getSuspect().getBehavior(actor).actions())));
+                        && haveSameActions(run, estimate.getSuspect()));
     if (serialPaths && isSerial(estimate)) {
       return new Judgment.Harmless();
     }
@@ -126,13 +119,7 @@ public final class HarmOracle {
         .map(observation -> observation.apply(second))
         .anyMatch(
             actual ->
-                context.trial().listActors().stream()
-                        .allMatch(
-                            actor ->
-                                actual
-                                    .getBehavior(actor)
-                                    .actions()
-                                    .equals(expected.getBehavior(actor).actions()))
+                haveSameActions(actual, expected)
                     && cells.stream()
                         .allMatch(
                             cell ->
@@ -142,6 +129,13 @@ public final class HarmOracle {
                                             && Tokens.maskDigits(actual.getValue(cell))
                                                 .equals(Tokens.maskDigits(expected.getValue(cell))))
                                     : actual.countElements(cell) == expected.countElements(cell)));
+  }
+
+  private boolean haveSameActions(Observation first, Observation second) {
+    return context.trial().listActors().stream()
+        .allMatch(
+            actor ->
+                first.getBehavior(actor).actions().equals(second.getBehavior(actor).actions()));
   }
 
   private List<?> summarizeOutcome(Observation outcome) {

@@ -1,6 +1,7 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
@@ -32,6 +33,13 @@ final class ReferenceRuns {
 
   List<List<Integer>> listOrders() {
     return List.copyOf(resultsByOrder.keySet());
+  }
+
+  /** Lists the orders in which every actor of {@code plan} ran. */
+  List<List<Integer>> listFullOrders(ReplayPlan plan) {
+    return resultsByOrder.keySet().stream()
+        .filter(order -> order.size() == plan.actors().size())
+        .toList();
   }
 
   Stream<RunStep> streamSteps() {

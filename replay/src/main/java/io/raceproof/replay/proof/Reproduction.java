@@ -54,10 +54,8 @@ final class Reproduction {
     if (options.provenSchedule() != null || options.provenCauses().isReported(repeated)) {
       return repeated;
     }
-    for (List<Integer> order : references.listOrders()) {
-      if (order.size() == context.plan().actors().size()) {
-        references.checkRepeatable(order);
-      }
+    for (List<Integer> order : references.listFullOrders(context.plan())) {
+      references.checkRepeatable(order);
     }
     if (options.recordedBuild()) {
       runner.checkFidelity();

@@ -106,8 +106,7 @@ final class SuspectJudge {
   }
 
   private boolean hasSerialContestedState(RunResult suspect) {
-    return references.listOrders().stream()
-        .filter(order -> order.size() == plan.actors().size())
+    return references.listFullOrders(plan).stream()
         .map(order -> listContestedValues(references.getResult(order)))
         .anyMatch(listContestedValues(suspect)::equals);
   }
@@ -155,8 +154,7 @@ final class SuspectJudge {
     for (RunStep step : suspect.operations()) {
       boolean surplus =
           step.execution() != RunStep.Execution.LIVE
-              && references.listOrders().stream()
-                  .filter(order -> order.size() == plan.actors().size())
+              && references.listFullOrders(plan).stream()
                   .map(references::getResult)
                   .anyMatch(
                       serial ->
