@@ -275,6 +275,11 @@
                   <artifactId>redisson</artifactId>
                   <version>3.17.7</version>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>org.redisson</groupId>
+                  <artifactId>redisson</artifactId>
+                  <version>3.21.3</version>
+                </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/redis-clients</outputDirectory>
             </configuration>

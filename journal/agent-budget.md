@@ -50,9 +50,30 @@ heap is full; a unit test throws errors into the emitter's thread.
 ## Copied contexts
 
 A process accepts a context once, and only within 60 s. This also separates a proxy's retries. A digest of the method and path in
-the context would not help, since a copy goes to the same path. One fresh copy sent to two processes still gives two equal labels.
+the context would not help, since a copy goes to the same path. That left one fresh copy sent to two processes, which is what a
+load balancer makes of a retry. No process can see it.
+
+| Option | Verdict |
+|---|---|
+| Accept a context only from the caller's own address | Breaks every trace that passes a sidecar |
+| A random step in each callee's label | Exact, but adds 2 to 3 bytes per hop of depth, and every reader of step paths would have to remove it |
+| The shard keeps 15 bits of each access's emitter id, in a spare part of its flags | Chosen. Steps of one task from two emitters are concurrent. Candidate assembly then makes each request a root trace |
+
+Only the last was built. It misses a pair whose accesses lie in different tasks, and one pair of emitters in 32,768.
 
 ## Result
 
 All 56 cases pass. The agent of 0.1.0 fails 43 of them in the quick form: 31 with another result, a hang or no recovery, and 12 by
 its heap alone, several of those through what an earlier case had leaked.
+
+## An intermittent excess in `sql-transaction`
+
+Eight quick runs with four groups added 25.8, 51.1, 27.1, 26.2, 30.2, 26.5, 26.1 and 38.5 MiB, against the bound of 32. The later cases of the
+run with 51.1 stayed within the bound, so the memory is released. The probe sums each pool's usage after its last collection, so a young collection after the full one
+can add a survivor space of about 4 MiB, which does not explain it.
+
+Class histograms inside the transaction showed at most 28 MiB added, although two of those five runs failed, so the peak comes with the commit. The transaction
+kept up to half of the budget in writes. At the commit their event was built, outside the budget, only to be dropped as oversized. A transaction now
+discards its writes once they exceed the size of an event. Its gap then covers all keys at the start of the commit, instead of its own key patterns for the commit's duration.
+Nine runs after the change added 18.3 to 26.6 MiB, with the bound and the test unchanged. One of them, among six concurrent runs, failed
+`submitting-thread` on a reply that was not HTTP, probably through a port collision.

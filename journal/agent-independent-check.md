@@ -40,10 +40,10 @@ linear but costly: `user-import` takes 21 times the bare CPU, and `csv-export` 3
 | Protocol syntax | A URL's password, `Basic` inside a document, `;jsessionid=` before a query, OAuth's `code` | Each is recognized in plain text |
 | Unknown name or value form | `address.line1`, `bankAccountNumber`, `X-Amz-Signature`, `23/07/1984` (also exported) | More terms, and dates with the year last. `account_number` stays: it is usually a key that other requests carry without a name |
 | Position in a command | `sms:verification-code:7`, a script's arguments, `lower(last_name) LIKE ?` | Each names its value. Numbers after a script argument, and keys such as `likes:pin:7`, stay, since they may be counts |
-| No name in the statement | `INSERT INTO people VALUES (2, 'X')` | Not fixed: redaction has no schema. Minimization removes it from exports |
+| No name in the statement | `INSERT INTO people VALUES (2, 'X')` | Fixed later, with names from the catalog (redaction.md) |
 
 `logo@2x.png` was taken for an e-mail address, and no longer is. `"ski_pass": "SEASON-2027"` is still replaced, since nothing tells it from
-`db_pass`. The sample file has the present behavior for that value and for the `INSERT`. The changes altered 4 of the 20,000 requests of `RedactionDigest`.
+`db_pass`. The sample file has the present behavior for that value . The changes altered 4 of the 20,000 requests of `RedactionDigest`.
 A first version ended every link-like value at `?` and altered 20, some by leaving a secret's tail in clear.
 
 ## Errors of the check itself

@@ -71,3 +71,19 @@ bugs and no false report.
 
 A handler that passes its response to another task and keeps working is treated as finished at the response. Labelling that exactly
 would leave one branch open for every asynchronous handler, which is the growth that explicit continuations showed.
+
+## An issue order that clock error hid
+
+On separate machines, `subscription/after-response` was once `refuted` after 10 audited harms. The first guess was a trace assembled before its work
+after the response had arrived. The saved findings exclude that: a witness whose access is missing is `inconclusive`, and this one said "No schedule did harm
+(4 tried)". That is the verdict of a plan without an issue order, where both serial orders are references. The traces were not saved, so the cause is inferred.
+
+An issue order required the first response to precede the next request by raw timestamps. A client sends that request sooner than two machines' clocks agree.
+`IssueOrderTest` reproduces the lost order with a 5 µs overlap under 10 µs of uncertainty.
+
+| Option | Decision |
+|---|---|
+| Assume the order whenever uncertainty allows it | Rejected: two simultaneous requests would get an arbitrary reference, and a false report |
+| Accept it if the next request read the first one's write | Built |
+| Otherwise `inconclusive`, always | Rejected: most such pairs are harmless in either order |
+| Otherwise replay under each possible order, and stay `inconclusive` unless all are harmless | Built |

@@ -194,3 +194,31 @@ verdicts are bold, and a flow without an expectation is correct.
 | 85 | last-ticket | rewrite (HIGH): reported; guarded-increment: refuted |
 | 85 | only-ticket | rewrite (HIGH): reported; guarded-increment: refuted |
 | 85 | seat-number | max-plus-one (CONFIRMED): reported; redis-lock: refuted; unique-retry: refuted |
+
+## Later scores
+
+None of these is blind. A cell holds bugs found, false reports and inconclusive flows.
+
+| Set | Shortly before `3f1b5bf6` | `5d920ddd` | `2fc1cd9a` | `733834c7` |
+|---|---|---|---|---|
+| 1 | 30, 0, 10 | | 30, 0, 13 | 30, 0, 9 |
+| 2 | 30, 0, 19 | | 30, 0, 17 | 30, 0, 16 |
+| 3 | 29, 0, 28 | | 29, 0, 17 | 28, 0, 18 |
+| 4 | | 44, 1, 12 | 44, 0, 13 | 44, 0, 20, and 1 pending |
+| 5 | | | 44, 0, 5 | 44, 0, 5 |
+| 6 | | 35, 15, 45 | 39, 15, 51, and 3 pending | 39, 15, 48 |
+| Fleet, 90 bugs, with open questions | 89, 0, 38 (seed 311) | | 88, 0, 39 (seed 321) | 89, 0, 39 (seed 321) |
+
+Set 6's false reports are not the same 15 each time: `counterrows` appeared only at `2fc1cd9a`, and `rewoundcheckpoint` only at `733834c7`.
+Those two runs had three wrong refutations.
+
+**`order-count/late-lock`, fixed.** With seed 321 the request carries its id in another encoding. The reply of `SELECT ... WHERE sku = ? FOR UPDATE`
+holds the id and the request does not, so the read counted as the actor's discovery of the contested key. It had waited for the other request's commit,
+which made the pair ordered without a run. A read that is queried by an id cannot discover it. The bug was refuted in 2 of 3 runs of that seed before the
+change, and found in 5 of 5 after it. The cause was derived from the code and the recorded statements: the one run with diagnostics did not fail.
+Wrong guesses were clock uncertainty, the verdict cache and the choice of the witness.
+
+**`minibarfolio`, open.** The harm occurred once at `2fc1cd9a`. Both replayed witnesses ran only serial orders, and appear to be harmless pairs of
+the same endpoints, so the harmful pair was probably never replayed. The first guess, a wrong seed behind `HVALS`, has no support in the code. The next run found the bug.
+
+**`rebatecursor`, open.** It was proven at `2fc1cd9a` and refuted at `733834c7`. The change between them does not apply to jobs. The cause was not determined.

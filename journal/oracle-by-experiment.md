@@ -62,7 +62,30 @@ report, except that equal ids make two keys copies.
 | A second share code was reported although both codes resolve | The first fix guarded another branch, and the report came back. An id that still names a key or a field is not lost |
 | A script's other result and an unmasked request number passed as a refusal, so a bug was refuted | Unmasked runs are compared with full orders only |
 | One request read a row with two filters, and the seed took the second for a later insert | The request's earlier complete result is searched first |
-| About 60 schedules that harm another table were each judged in full | After eight, only those that change the contested key are judged, and the rest leave a doubt. Not rerun on that application |
+| About 60 schedules that harm another table were each judged in full | A cap of eight left 46 jobs undecided. A run is now skipped if it repeats a known harm and leaves the contested key as a serial order does |
+
+### Later sets and applications
+
+Sets [4](blind-set-4.md) and [5](blind-set-5.md) and the [third set of applications](public-applications-3.md) showed these.
+
+| Wrong verdict | Cause | Change |
+|---|---|---|
+| A second order stayed behind a status 500, and was **refuted** | What a refused request writes for itself was never a difference | `AbandonedWrites`. The first version also questioned a bid that is recorded but does not lead, so the failed request must not get the record's id |
+| The same harm then counted as repaired | Unmasked runs were compared on a masked cell, which both lack | Agreement counts only after the reader has written |
+| A double restock was a question in three applications | Its readers need a token, a cart or a message that no substitution supplied | Alter the number on the reader's own recorded entity. Proposals also copy the actor's headers |
+| Two default addresses were a question in three applications | The references disagree with each other, so no write is missing from all | `SupersededRecords`, and a reader that loses part of its answer. Reporting every pair of records that both look like the first was rejected: two log rows with `cache_hit=false` have that shape |
+| Two cart lines were a question | An ORM flushes the insert and the update at one site, so nothing was omitted | An action says whether it inserts |
+| One bug was blamed on each table that it read | The contested key won ties | Revert each table in turn, and blame the one that decides the refusal |
+| A double submission closed the stock's signature, and hid an oversell | Any harmed key claimed the proof | A stale check belongs to its checked key, if production conflicted there too. The first version **refuted** a write skew: each signature left it to the other, and skipped the mirrored run for having the same outcome. A run with a new stale read of the contested key is now always judged |
+| A proof became a question in one run of two | Edits to SQL rows did nothing in a slot whose database had been created under the server's address, not its identity | A key is matched by its database's name |
+| A consumer's retry counter was reported (**false**) | The consumer also retries when it runs alone | A cell that only the interleaving adds to is no wrong write |
+| A response copied into an operation log was a lost update (**false**) | Two inserts looked like a write and its cleanup | A cleanup is no append |
+| A snapshot with an offset was a lost update (**false**) | Its reader takes the same steps with another argument | A read whose argument is the stale value counts as another path |
+| Last order per user and per shop were copies (**false**, once) | Two ids had the same set of words | Whole arguments must agree too. Comparing word lists lost a member that repeats its key's id |
+| A duplicate browsing record was `high` | Every changed check was severe | Only one that a client would see |
+
+Masking the solo runs by the templates of the serial ones would save two runs per trial. It hid two lost updates in the model, because a
+general template that comes first absorbs specific values, so it was reverted.
 
 ### Thread names
 

@@ -46,6 +46,23 @@ name lookup, the inert test and string scanning lead it. Two later changes, one 
 took a body with seven-digit SKUs from 84 to 48 µs, and trying only the address rule at non-ASCII bytes took random bytes from 59 to 25 ns each.
 Not tried: a vectorized prefilter, and a fast path for URLs.
 
+## Values that SQL identifies by position
+
+`INSERT INTO people VALUES (2, 'X')` leaked a password. Reading the code for the same kind found more: a cell inside an expression, a bulk insert too long for the
+parser, a procedure's arguments, and a result column behind `concat` or `UNION`.
+
+| Option | Verdict |
+|---|---|
+| Replace every text without a name | A later `SELECT` records the same SKU or status in clear, so the seed and the keys no longer match. Kept only for a table that the catalog lacks |
+| Learn positions from `SELECT *` results | A service that only inserts never learns them |
+| Read the names with the constraints, which the agent already does in the background | Chosen. The token then equals that of the named column. Only the sensitive positions are kept |
+
+Positions come from the template's text, not the parser's model, because a statement has no model past 64 KiB or when parsing takes over 200 ms.
+The first version forgot a union's first branch at its second `SELECT`; its test caught that.
+
+A login that took over 5 s sent its stored token before the response revealed it. Such events are now dropped. Not closed: a slow request to
+another path that issues a token, and formats without names. Dropping the events of every slow request would hide the races that slowness causes.
+
 ## A PIN in an export
 
 `PrivacyIT` once found the generated PIN 85610709 in its exports, although the same seed had passed before. The run was near epoch second

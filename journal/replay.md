@@ -101,3 +101,11 @@ wallets in a set that a third request fills only after that one has answered. No
 finding's text. On a saturated host the job had started before the opening, and the seed held the set as the job later saw it.
 Counting every read as a reply from outside would forbid most predicted schedules. Only a read that can have named the contested key
 counts: any earlier read of a job, or one whose result holds an id of the key that the request does not.
+
+## State that a fix introduces
+
+A rerun let every key that the recording lacks start out absent. A first-use check fixed a count-then-insert by locking the parent row, which
+the recording had never read. The sandbox lacked the row, the lock held nothing, and **correct code was reproduced**. A key that the run only reads now
+leaves a doubt on any harm. Seeding a placeholder row would give `fixed`, also where production has no such row and the lock is useless.
+
+The same check added a `@Version` column, and the rerun was inconclusive. A column with a default that no recorded statement names now holds that default.

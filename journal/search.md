@@ -58,3 +58,32 @@ come later still feeds the search, but is not judged.
 
 Arguments that looked like a time or a UUID were ignored, so a balance of 1,800,000,000 matched any other. An unmatched call now repeats
 the run with other clocks and random values, once per route, and only the fields that change are ignored.
+
+## Too many schedules on SQL
+
+Two Spring requests of a dozen statements took 108 to 160 schedules.
+
+| Guess | Result |
+|---|---|
+| Row-lock waits make too many steps conflict | Wrong: the waits covered only the last three steps |
+| Each statement of a transaction conflicts with every read, in case the engine does not isolate it | Such conflicts now distinguish only schedules with one preemption. Alone, this left one shop at 129 |
+| Reversals that the outside order forbids run again for each prefix: 19 distinct runs, six times over | A run now records where that order held an actor back, and such reversals are dropped |
+
+The model now has an instruction that waits for the other actor. It refuted the first version at once, which looked only at the turns
+before the held operation. The second reaches every outcome of 100,000 programs of two actors. With three actors and an outside order
+the search misses outcomes even without this pruning.
+
+Of 870 recorded proofs, 749 came from the first suspect schedule, 77 from the second, 38 from the third and none from after the ninth.
+A search that can no longer refute, because it has a doubt or more than two actors, therefore ends after 14.
+
+## A cursor that passes an uncommitted row
+
+Both pairs of the three requests are harmless. With all three, the outcome still equals a serial one up to the renaming of ids.
+
+| Option | Verdict |
+|---|---|
+| Call such a witness inconclusive | Honest, but every outbox would be a question |
+| Compare the order of generated ids | Two plain inserts would differ from both references, and the harm would exist only in a probe, which the checker cannot see |
+| Run the reader once more at the end of every run | Chosen: the missing payout is an ordinary difference |
+
+The repetition reads `id > N`, so a narrower range now counts as covered by a recorded wider one.

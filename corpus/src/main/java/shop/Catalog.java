@@ -16,8 +16,10 @@ public record Catalog(List<Flow> flows, String group, Flow.Label label, Service 
       case "1" -> shop.set1.FlowSet.loadFlows();
       case "2" -> shop.set2.FlowSet.loadFlows();
       case "3" -> shop.set3.FlowSet.loadFlows();
-      default ->
-          throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1, 2 or 3");
+      case "4" -> shop.set4.FlowSet.loadFlows();
+      case "5" -> shop.set5.FlowSet.loadFlows();
+      case "6" -> shop.set6.FlowSet.loadFlows();
+      default -> throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1 to 6");
     };
   }
 }

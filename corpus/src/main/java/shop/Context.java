@@ -83,6 +83,11 @@ public class Context {
     return new Jedis("127.0.0.1", Service.REDIS_PORT);
   }
 
+  /** Opens a connection to the Redis replica, which runs for set 4 only. */
+  public Jedis openReplica() {
+    return new Jedis("127.0.0.1", Service.REDIS_REPLICA_PORT);
+  }
+
   public String toKey(String part) {
     return flow.name + ":" + part + ":" + id;
   }

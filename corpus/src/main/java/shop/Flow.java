@@ -28,7 +28,7 @@ public final class Flow {
     boolean holds(Trial trial) throws Exception;
   }
 
-  record Endpoint(Service service, String method, Handler handler) {}
+  record Endpoint(Service service, String method, boolean readsBody, Handler handler) {}
 
   record Job(Service service, Action action) {}
 
@@ -38,7 +38,9 @@ public final class Flow {
   final String description;
   final List<String> tables = new ArrayList<>();
   final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
+  final Map<String, Action> clientWorkflows = new LinkedHashMap<>();
   final List<Job> jobs = new ArrayList<>();
+  boolean allowsServerErrors;
   String script;
   Invariant invariant;
   private Service service;
@@ -129,6 +131,26 @@ public final class Flow {
         });
   }
 
+  /** Adds DDL {@code statements}, in which "@" expands to the flow's table prefix. */
+  public Flow addSchema(String... statements) {
+    for (String statement : statements) {
+      tables.add(statement.replace("@", name + "_") + ";");
+    }
+    return this;
+  }
+
+  /** Makes the audit accept responses with status 500. */
+  public Flow allowServerErrors() {
+    allowsServerErrors = true;
+    return this;
+  }
+
+  /** Adds a POST endpoint that takes the id from its path and leaves the request body unread. */
+  public Flow onPostIgnoringBody(String operation, Handler handler) {
+    endpoints.put(operation, new Endpoint(service, "POST", false, handler));
+    return this;
+  }
+
   private Flow addDefinition(String suffix, String columns) {
     tables.add("create table " + name + "_" + suffix + " (" + columns + ");");
     return this;
@@ -136,7 +158,7 @@ public final class Flow {
 
   /** Adds a POST endpoint that responds with the result of {@code handler}. */
   public Flow onPost(String operation, Handler handler) {
-    endpoints.put(operation, new Endpoint(service, "POST", handler));
+    endpoints.put(operation, new Endpoint(service, "POST", true, handler));
     return this;
   }
 
@@ -169,7 +191,7 @@ public final class Flow {
   }
 
   public Flow onGet(String operation, Handler handler) {
-    endpoints.put(operation, new Endpoint(service, "GET", handler));
+    endpoints.put(operation, new Endpoint(service, "GET", false, handler));
     return this;
   }
 
@@ -201,6 +223,12 @@ public final class Flow {
   public Flow seedTable(String suffix, String columns) {
     return addTable(suffix, columns)
         .onSql("create", "insert into @" + suffix + " (id) values (:id)");
+  }
+
+  /** Adds a script operation that runs {@code action} in the client until a request is rejected. */
+  public Flow addClientWorkflow(String operation, Action action) {
+    clientWorkflows.put(operation, action);
+    return this;
   }
 
   public Flow addJob(Action action) {

@@ -50,7 +50,7 @@ public final class Server {
     try {
       String path = exchange.getRequestURI().getPath();
       Context.Input input =
-          endpoint.method().equals("POST")
+          endpoint.readsBody()
               ? Http.readBody(exchange, Context.Input.class)
               : new Context.Input(
                   Long.parseLong(path.substring(path.lastIndexOf('/') + 1)), "guest", 0);

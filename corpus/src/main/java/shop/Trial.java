@@ -57,12 +57,23 @@ public final class Trial extends Context {
       throw new IllegalArgumentException("invalid request in script: " + request);
     }
     Thread.sleep(parseLong(match.group(3)));
-    var response =
-        sendRequest(
-            match.group(1),
-            new Input(
-                id, "u" + id + userIndex, match.group(2) == null ? 1 : parseLong(match.group(2))));
-    return responses.add(new Response(match.group(1), response.statusCode(), response.body()));
+    String operation = match.group(1);
+    Input input =
+        new Input(id, "u" + id + userIndex, match.group(2) == null ? 1 : parseLong(match.group(2)));
+    if (flow.clientWorkflows.containsKey(operation)) {
+      return responses.add(runClientWorkflow(operation, input));
+    }
+    var response = sendRequest(operation, input);
+    return responses.add(new Response(operation, response.statusCode(), response.body()));
+  }
+
+  private Response runClientWorkflow(String operation, Input input) throws Exception {
+    try {
+      flow.clientWorkflows.get(operation).run(new Context(flow, input));
+      return new Response(operation, 200, "{}");
+    } catch (RejectedException e) {
+      return new Response(operation, e.status, e.getMessage());
+    }
   }
 
   private List<String> getBodies(String operation) {
@@ -98,6 +109,7 @@ public final class Trial extends Context {
   List<String> getErrors() {
     return responses.stream()
         .filter(response -> !EXPECTED_STATUSES.contains(response.status()))
+        .filter(response -> response.status() != 500 || !flow.allowsServerErrors)
         .map(Response::toString)
         .toList();
   }

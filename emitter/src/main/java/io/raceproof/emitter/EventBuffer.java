@@ -160,7 +160,10 @@ public final class EventBuffer {
             library,
             description.substring(0, Math.min(description.length(), MAX_DESCRIPTION_LENGTH)));
     unwatchedCounts.merge(
-        unwatchedCounts.size() < MAX_UNWATCHED_COUNT || unwatchedCounts.containsKey(key)
+        unwatchedCounts.size() < MAX_UNWATCHED_COUNT
+                || unwatchedCounts.containsKey(key)
+                || (description.startsWith(UnwatchedOperation.DISABLED_HOOK_PREFIX)
+                    && unwatchedCounts.size() < 2 * MAX_UNWATCHED_COUNT)
             ? key
             : new UnwatchedKey(library, "other operations"),
         1L,
@@ -188,13 +191,18 @@ public final class EventBuffer {
   /** Removes at least the events queued before this call. Only the emitter's thread calls it. */
   void drainEvents(Consumer<Event> consumer) {
     buildEvents();
-    queue.drainEvents(Long.MAX_VALUE, consumer);
+    queue.drainEvents(Long.MAX_VALUE, consumer, this::dropHeldEvent);
   }
 
   /** As {@link #drainEvents}, except for the events that an {@link EventHold} still holds. */
   void drainReleasedEvents(Consumer<Event> consumer) {
     buildEvents();
-    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer);
+    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer, this::dropHeldEvent);
+  }
+
+  private void dropHeldEvent(Event event) {
+    countUnwatched("agent", "login without a response within the hold's timeout");
+    gaps.addEvent(Gap.Cause.BUFFER_FULL, event);
   }
 
   /** Frees what the hooks captured, even while nothing can be sent. Runs at every tick. */

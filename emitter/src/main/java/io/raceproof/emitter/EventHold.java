@@ -15,6 +15,11 @@ public interface EventHold {
 
   boolean isReleased();
 
+  /** Whether an event whose hold times out is dropped, with a gap, instead of sent unrevised. */
+  default boolean requiresRelease() {
+    return false;
+  }
+
   /** Returns the event to send. One hold's events arrive in their order of emission. */
   default Event reviseEvent(Event event) {
     return event;

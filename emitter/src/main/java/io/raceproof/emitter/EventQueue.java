@@ -108,14 +108,14 @@ final class EventQueue {
   }
 
   /** Removes the built events, except held ones that ended at or after {@code minHeldEndMicros}. */
-  void drainEvents(long minHeldEndMicros, Consumer<Event> consumer) {
+  void drainEvents(long minHeldEndMicros, Consumer<Event> consumer, Consumer<Event> dropListener) {
     heldBytes = 0;
     for (int count = builtEvents.size(); count > 0; count--) {
       BuiltEvent built = builtEvents.remove();
       addBytes(-built.sizeBytes);
       if (built.hold.isReleased() || built.event.position().endMicros() < minHeldEndMicros) {
-
-        consumer.accept(built.hold.reviseEvent(built.event));
+        boolean sendable = built.hold.isReleased() || !built.hold.requiresRelease();
+        (sendable ? consumer : dropListener).accept(built.hold.reviseEvent(built.event));
       } else {
         builtEvents.add(built);
         addBytes(built.sizeBytes);

@@ -119,6 +119,27 @@ class EmitterSessionTest {
   }
 
   @Test
+  void eventThatRequiresItsReleaseLeavesAGapAtTheTimeout() {
+    Event event = SampleEvents.createWrite("session:1", clock.readMicros(), 10);
+    EventHold hold =
+        new EventHold() {
+          @Override
+          public boolean isReleased() {
+            return false;
+          }
+
+          @Override
+          public boolean requiresRelease() {
+            return true;
+          }
+        };
+    emitDeferredEvent(clock.readMicros(), hold, () -> event);
+    advanceMillis(EventHold.TIMEOUT_MICROS / 1000 + 500);
+    assertThat(session.getLedger().acknowledged()).isZero();
+    assertThat(listGaps()).extracting(Gap::eventCount).containsExactly(1L);
+  }
+
+  @Test
   void tooManyHeldKeysDelayTheSealWithoutAGap() {
     session = createSession(32 << 20);
     advanceMillis(500);

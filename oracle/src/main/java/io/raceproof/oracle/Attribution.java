@@ -19,13 +19,11 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Explanation;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ScheduleStep;
-import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,7 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Proves a violation's cause by a counterfactual run, and places it in the code. */
-record Attribution(Comparison comparison, Violation violation) {
+record Attribution(Comparison comparison, Violation violation, Assessment assessment) {
   Judgment createJudgment() {
     Optional<Observation> counterfactual =
         streamCounterfactuals()
@@ -48,12 +46,12 @@ record Attribution(Comparison comparison, Violation violation) {
           violation.summary() + ", but that remains when the requests do not overlap",
           "run raceproof doctor to find an input that is not recorded");
     }
-    String consequence = violation.consequence();
+
     List<Span> spans = listSpans();
     return new Judgment.Harmful(
         new Diagnosis(
             violation.kind().getHarm(),
-            consequence == null ? Severity.LOW : Severity.HIGH,
+            assessment.severity(),
             violation.summary(),
             listResources(),
             spans.stream()
@@ -64,9 +62,7 @@ record Attribution(Comparison comparison, Violation violation) {
                 .distinct()
                 .toList()),
         new Explanation(
-            Objects.requireNonNullElse(
-                consequence,
-                "The stored data stays wrong. No known code decides an effect or an acceptance by it."),
+            assessment.consequence(),
             spans.stream().flatMap(Span::streamSites).distinct().toList(),
             violation.kind().getFix() + describeLocks()),
         new Certificate(
@@ -108,8 +104,13 @@ record Attribution(Comparison comparison, Violation violation) {
             .anyMatch(
                 actor ->
                     counterfactual
-                        .getBehavior(actor)
-                        .omitsActionOf(comparison.getSuspect().getBehavior(actor)));
+                            .getBehavior(actor)
+                            .omitsActionOf(comparison.getSuspect().getBehavior(actor))
+                        || (violation.kind() == Violation.Kind.ABANDONED_WRITE
+                            && comparison
+                                .getSuspect()
+                                .getBehavior(actor)
+                                .omitsActionOf(counterfactual.getBehavior(actor))));
     return comparison.streamFullRuns().anyMatch(equalCells)
         && (otherPath || !equalCells.test(comparison.getSuspect()));
   }
@@ -257,7 +258,8 @@ record Attribution(Comparison comparison, Violation violation) {
                                   new Certificate.Difference(
                                       Certificate.Difference.Kind.EFFECT, call.getAddress(), ""))));
     }
-    if (!Refusal.listEscaped(comparison).isEmpty()) {
+    if (violation.kind() == Violation.Kind.ABANDONED_WRITE
+        || !Refusal.listEscaped(comparison).isEmpty()) {
       comparison
           .listActors()
           .forEach(

@@ -11,6 +11,7 @@ import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.oracle.harm.AbandonedWrites;
 import io.raceproof.oracle.harm.Compensations;
 import io.raceproof.oracle.harm.DerivedWrites;
 import io.raceproof.oracle.harm.DoubleWins;
@@ -21,6 +22,7 @@ import io.raceproof.oracle.harm.LostWrites;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
+import io.raceproof.oracle.harm.SupersededRecords;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
@@ -31,13 +33,13 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Site;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ public final class HarmOracle {
   private final List<InvariantEvaluator> invariants;
 
   /** Many schedules end alike, and their experiments need not be repeated. */
-  private final Map<List<?>, Judgment> judgmentsByOutcome = new HashMap<>();
+  private final Map<Observation, Judgment> judgmentsByOutcome = new LinkedHashMap<>();
 
   private final Map<Subject, List<Cell>> harmedCells = new HashMap<>();
   private Judgment.@Nullable Undecided openQuestion;
@@ -73,18 +75,11 @@ public final class HarmOracle {
     if (isSerial(raw)) {
       return new Judgment.Harmless();
     }
-    context
-        .trial()
-        .serialOrders()
+    Stream.concat(
+            context.trial().listActors().stream().map(List::of),
+            context.trial().listExtremeOrders().stream())
         .forEach(order -> context.observer().observeMasked(new Subject.Serial(order)));
-    Comparison estimate =
-        new Comparison(
-            context,
-            suspect,
-            subject ->
-                subject.equals(suspect)
-                    ? context.observer().observeByTemplates(subject)
-                    : context.observer().observeMasked(subject));
+    Comparison estimate = new Comparison(context, suspect, context.observer()::observeByTemplates);
 
     estimate.addReferences(Set.of());
     boolean serialPaths =
@@ -97,13 +92,18 @@ public final class HarmOracle {
     if (serialPaths && isSerial(estimate)) {
       return new Judgment.Harmless();
     }
+    return findKnownJudgment(estimate.getSuspect())
+        .or(() -> findKnownJudgment(context.observer().observeMasked(suspect)))
+        .orElseGet(() -> judgeNewOutcome(suspect));
+  }
+
+  private Judgment judgeNewOutcome(Subject.Suspect suspect) {
     Comparison comparison = new Comparison(context, suspect, context.observer()::observeMasked);
     comparison.addReferences(Set.of(Acceptance.REFUSED));
-    List<?> key = summarizeOutcome(comparison.getSuspect());
-    Judgment known = judgmentsByOutcome.get(key);
-    Judgment judgment =
-        known == null || known instanceof Judgment.Harmful ? judgeComparison(comparison) : known;
-    judgmentsByOutcome.put(key, judgment);
+    Judgment judgment = judgeComparison(comparison);
+    if (!(judgment instanceof Judgment.Harmful)) {
+      judgmentsByOutcome.put(comparison.getSuspect(), judgment);
+    }
     return judgment;
   }
 
@@ -138,16 +138,19 @@ public final class HarmOracle {
                 first.getBehavior(actor).actions().equals(second.getBehavior(actor).actions()));
   }
 
-  private List<?> summarizeOutcome(Observation outcome) {
-    return List.of(
-        outcome
-            .streamCells()
-            .collect(
-                Collectors.toMap(cell -> cell, cell -> Objects.toString(outcome.getValue(cell)))),
-        context.trial().listActors().stream()
-            .map(outcome::getBehavior)
-            .map(behavior -> List.of(behavior.answer(), behavior.listOperationKeys()))
-            .toList());
+  private Optional<Judgment> findKnownJudgment(Observation outcome) {
+    return judgmentsByOutcome.entrySet().stream()
+        .filter(
+            known ->
+                context.trial().listActors().stream()
+                        .allMatch(
+                            actor ->
+                                outcome
+                                    .getBehavior(actor)
+                                    .repeats(known.getKey().getBehavior(actor)))
+                    && outcome.listDifferences(known.getKey()).isEmpty())
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   /** The common case, which needs no experiment. */
@@ -212,19 +215,19 @@ public final class HarmOracle {
       return declared;
     }
     benign.removeHarmlessDifferences(comparison);
-    return new DoubleWins(comparison, Refusal.listEscaped(comparison))
-        .findViolation()
-        .or(new DerivedWrites(comparison)::findDuplicateAllocation)
-        .or(
+    DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
+    return benign
+        .findLasting(
+            comparison,
             () ->
-                benign.findLasting(
-                    comparison,
-                    () ->
-                        new LostWrites(comparison)
-                            .findViolation()
-                            .or(new WriteCycles(comparison)::findViolation)
-                            .or(new DerivedWrites(comparison)::findViolation)))
-        .or(() -> findDecisiveDifference(comparison));
+                wins.findViolation()
+                    .or(new DerivedWrites(comparison)::findDuplicateAllocation)
+                    .or(new LostWrites(comparison)::findViolation)
+                    .or(new WriteCycles(comparison)::findViolation)
+                    .or(new DerivedWrites(comparison)::findViolation)
+                    .or(new SupersededRecords(comparison)::findViolation))
+        .or(() -> findDecisiveDifference(comparison, wins))
+        .or(new AbandonedWrites(comparison)::findViolation);
   }
 
   private Optional<Violation> findReversal(Comparison ordered, BenignDifferences benign) {
@@ -244,9 +247,8 @@ public final class HarmOracle {
   }
 
   /** Any difference is a harm if it is declared to matter, or changes what a probe decides. */
-  private Optional<Violation> findDecisiveDifference(Comparison comparison) {
-    if (comparison.matchesReference()
-        || new DoubleWins(comparison, Refusal.listEscaped(comparison)).isLimitedInTime()) {
+  private Optional<Violation> findDecisiveDifference(Comparison comparison, DoubleWins wins) {
+    if (comparison.matchesReference() || wins.isLimitedInTime()) {
       return Optional.empty();
     }
     List<Cell> business = comparison.findEvidence(context::isBusiness);
@@ -293,15 +295,18 @@ public final class HarmOracle {
     if (doubt != null) {
       return doubt;
     }
-    Optional<String> consequence =
+    Optional<Assessment> assessment =
         Optional.ofNullable(found.consequence())
+            .map(Assessment::ofHigh)
             .or(
                 () ->
                     business
-                        ? Optional.of("The key is declared as business data.")
-                        : new Decisions(comparison).findDependentDecision(found.cells()));
+                        ? Optional.of(Assessment.ofHigh("The key is declared as business data."))
+                        : new Decisions(comparison)
+                            .findDependentDecision(found.cells())
+                            .map(Assessment::ofHigh));
     Optional<Site> job =
-        consequence.isPresent()
+        assessment.isPresent()
             ? Optional.empty()
             : found.cells().stream()
                 .filter(Cell::isState)
@@ -317,7 +322,6 @@ public final class HarmOracle {
           Remedies.declareCell(comparison, found.cells().get(0)));
     }
     harmedCells.put(comparison.getSuspect().getSubject(), found.cells());
-    return new Attribution(comparison, consequence.map(found::withConsequence).orElse(found))
-        .createJudgment();
+    return new Attribution(comparison, found, assessment.orElse(Assessment.LOW)).createJudgment();
   }
 }

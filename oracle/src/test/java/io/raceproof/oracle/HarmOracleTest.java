@@ -32,6 +32,7 @@ class HarmOracleTest {
             OrderScenarios.streamAll(),
             NoiseScenarios.streamAll(),
             RepeatScenarios.streamAll(),
+            FailureScenarios.streamAll(),
             AllocationScenarios.streamAll())
         .flatMap(Function.identity());
   }
@@ -61,6 +62,40 @@ class HarmOracleTest {
               assertThat(diagnosis.rootCauses())
                   .containsAnyElementsOf(diagnoses.get(0).rootCauses());
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void duplicateRowIsReportedOnlyIfItBreaksAReader(boolean readerRequiresOneRow) {
+    List<ModelScenario.Request> upserts =
+        Stream.of("d41", "d52")
+            .map(
+                device ->
+                    new ModelScenario.Request(
+                        "/profile?user=u17&device=" + device,
+                        client -> {
+                          String existing = client.get("profiles:u17");
+                          client.set(
+                              "profiles:u17#" + (existing == null ? device : existing), device);
+                          return "ok";
+                        }))
+            .toList();
+    ModelLaboratory laboratory = new ModelLaboratory(Map.of(), upserts, false);
+    laboratory.setPage(
+        "profiles:u17",
+        client ->
+            String.valueOf(client.get("profiles:u17")).contains(",") && readerRequiresOneRow
+                ? "{\"error\":\"not unique\"}"
+                : "{\"registered\":true}");
+    HarmOracle oracle =
+        new HarmOracle(laboratory.createTrial(false), Declarations.NONE, laboratory);
+
+    List<Judgment> judgments =
+        laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
+
+    assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance))
+        .as("%s", judgments)
+        .isEqualTo(readerRequiresOneRow);
   }
 
   @ParameterizedTest

@@ -64,6 +64,8 @@ final class ModelLaboratory implements Laboratory {
     List<Integer> prefix = List.of();
     if (experiment.subject() instanceof Subject.Serial serial) {
       order = serial.actorOrder();
+    } else if (experiment.subject() instanceof Subject.Example) {
+      order = List.of();
     } else if (experiment.subject() instanceof Subject.Suspect suspect) {
       prefix = interleavings.get(suspect.index());
     } else if (experiment.subject() instanceof Subject.Counterfactual counterfactual) {
@@ -103,6 +105,12 @@ final class ModelLaboratory implements Laboratory {
     readers.put(
         ModelStore.toResource(key),
         handlers.stream().map(handler -> createReader("/reader", handler)).toList());
+  }
+
+  /** Makes {@code handler} the only reader of {@code key}, as a GET endpoint. */
+  void setPage(String key, Function<ModelClient, String> handler) {
+    readers.put(
+        ModelStore.toResource(key), List.of(createReader(ModelScenario.PAGE_PREFIX, handler)));
   }
 
   private Reader createReader(String uriPrefix, Function<ModelClient, String> handler) {

@@ -256,5 +256,5 @@ components:
                 items:
                   type: object
                   properties:
-                    cause: {enum: [no_agent, kill_switch, silent, no_events, no_catalog_entry, sampling, dropping, agent_error]}
+                    cause: {enum: [no_agent, kill_switch, silent, no_events, no_catalog_entry, sampling, dropping, agent_error, hook_disabled]}
                     instance_count: *count

@@ -71,8 +71,13 @@ public final class KafkaScenarios {
     transactionalProducer.initTransactions();
     for (String topic : TOPICS) {
       if (List.of("spread", "ordered", "shared").contains(topic)) {
-        startConsumer(topic, consumer -> consumer.assign(List.of(new TopicPartition(topic, 0))));
-        startConsumer(topic, consumer -> consumer.assign(List.of(new TopicPartition(topic, 1))));
+        // As in Spring Cloud Stream, the partition count limits the concurrency.
+        for (int index = 0;
+            index < Math.min(2, transactionalProducer.partitionsFor(topic).size());
+            index++) {
+          TopicPartition partition = new TopicPartition(topic, index);
+          startConsumer(topic, consumer -> consumer.assign(List.of(partition)));
+        }
       } else {
         startConsumer(topic, consumer -> consumer.subscribe(List.of(topic)));
       }

@@ -131,9 +131,8 @@ public record MemberService(int redisPort, String databaseUrl) {
     try (Connection connection = DriverManager.getConnection(databaseUrl, "root", "");
         PreparedStatement insert =
             connection.prepareStatement(
-                "INSERT INTO accounts (iban, holder, pin_code, remark, document, balance)"
-                    + " VALUES ('%s', '%s', '%s', ?, ?, 1000)"
-                        .formatted(query.get("to"), query.get("member"), query.get("pin")))) {
+                "INSERT INTO accounts VALUES ('%s', '%s', '%s', ?, ?, 1000)"
+                    .formatted(query.get("to"), query.get("member"), query.get("pin")))) {
       insert.setString(1, query.get("remark"));
       insert.setBytes(2, document);
       insert.executeUpdate();

@@ -23,6 +23,8 @@ public enum OrderFlow {
   LISTED_TRANSITION(false, "x INT, y INT"),
   DEFAULT_FLAG(true, "x BOOLEAN"),
   UNINDEXED_ROW(true, "x BIGINT"),
+  /** Repeats a query between its check and its insert, whose row gets the server's time. */
+  REPEATED_QUERY(true, "x BIGINT, y TIMESTAMP DEFAULT CURRENT_TIMESTAMP"),
   /** Correct only because of a unique index, which {@link #listProductionStatements} adds. */
   UNIQUE_ROW(false, "x BIGINT");
 
@@ -76,8 +78,11 @@ public enum OrderFlow {
       case GUARDED_TRANSITION ->
           tables.execute(
               "UPDATE @orders SET stage = 20 WHERE id = ? AND stage = ?", id, order.get(0));
-      case UNINDEXED_ROW, UNIQUE_ROW -> {
+      case UNINDEXED_ROW, UNIQUE_ROW, REPEATED_QUERY -> {
         if (tables.execute("SELECT id FROM @rows WHERE parent = ?", id).isEmpty()) {
+          for (int lineIndex = 0; this == REPEATED_QUERY && lineIndex < 3; lineIndex++) {
+            tables.execute("SELECT total FROM @orders WHERE id = ?", id);
+          }
           tables.insertUnlessPresent("INSERT INTO @rows (parent, x) VALUES (?, ?)", id, total);
         }
       }

@@ -97,6 +97,11 @@ final class EntryScope implements EventHold {
   }
 
   @Override
+  public boolean requiresRelease() {
+    return getRedactor().isLogin();
+  }
+
+  @Override
   public Event reviseEvent(Event event) {
     EntryCredentials credentials = getRedactor().getCredentials();
     if (!credentials.hasLateCredentials()) {

@@ -171,6 +171,16 @@ public final class Redactor {
     return tokenizer != null && names.classifyName(name).isSensitive();
   }
 
+  /** Whether the name of the field or column causes any value to be replaced. */
+  public boolean mayRedactField(String name) {
+    return tokenizer != null && names.classifyName(name).compareTo(Sensitivity.LINK) >= 0;
+  }
+
+  /** Whether the entry is a request to a login endpoint, whose response may issue a token. */
+  public boolean isLogin() {
+    return login;
+  }
+
   /** Whether any text is replaced in the field or column {@code name}. */
   public boolean isSecretField(String name) {
     return tokenizer != null && names.classifyName(name).compareTo(Sensitivity.SECRET) >= 0;

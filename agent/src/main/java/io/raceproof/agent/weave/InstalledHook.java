@@ -1,6 +1,7 @@
 package io.raceproof.agent.weave;
 
 import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.batch.UnwatchedOperation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,7 +108,7 @@ final class InstalledHook {
     enabled = false;
     BridgeSupport.markHookDisabled();
     AgentLog.logWarning("hook " + hook.library() + " is off: unsupported version: " + reason);
-    unwatched.reportHookFailure(hook.library(), "unsupported version: " + reason);
+    unwatched.reportHookFailure(hook.library(), UnwatchedOperation.DISABLED_HOOK_PREFIX + reason);
   }
 
   private synchronized void defineBridge(@Nullable ClassLoader loader)

@@ -1,5 +1,7 @@
 package io.raceproof.agent.weave;
 
+import io.raceproof.protocol.batch.UnwatchedOperation;
+
 /** Receives gaps in coverage. Implementations are thread-safe and never block. */
 public interface UnwatchedCounter {
   /** Counts one operation that was not recorded. {@code description} must hold no user data. */
@@ -19,7 +21,7 @@ public interface UnwatchedCounter {
       reportHookFailure(
           library,
           failure instanceof LinkageError
-              ? "unsupported version: " + failure
+              ? UnwatchedOperation.DISABLED_HOOK_PREFIX + failure
               : "recording failed: " + failure.getClass().getName());
     } catch (VirtualMachineError ignored) {
       // Only the description is lost.

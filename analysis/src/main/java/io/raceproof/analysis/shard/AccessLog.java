@@ -159,6 +159,10 @@ final class AccessLog {
   /** Returns the causal order of two entries of one trace. */
   Label.Order compareLabels(long index, long otherIndex) {
     Label.Order order = Label.compareInTask(openLabel(index), openLabel(otherIndex));
+    if (order != null && getEmitterDigest(index) != getEmitterDigest(otherIndex)) {
+      // A task runs in one process, so these are two requests with one copied context.
+      return Label.Order.CONCURRENT;
+    }
     return order != null
         ? order
         : Label.readFrom(openLabel(index)).compareCausally(Label.readFrom(openLabel(otherIndex)));
@@ -314,6 +318,10 @@ final class AccessLog {
       chunks[slot] = oldChunks[slot % oldChunks.length];
       reachedMicros[slot] = oldMicros[slot % oldChunks.length];
     }
+  }
+
+  private int getEmitterDigest(long index) {
+    return getChunk(index).accesses.getEmitterDigest(getSlot(index));
   }
 
   private ByteReader openLabel(long index) {

@@ -28,8 +28,9 @@ final class PackedAccesses {
   /** The size of an access without its label. */
   static final int ENTRY_BYTES = WORD_COUNT * Long.BYTES + 2 * Integer.BYTES;
 
-  // Flags: kind before (bits 0-7), kind after (8-15), indeterminate (16).
+  // Flags: kind before (bits 0-7), kind after (8-15), indeterminate (16), emitter digest (17-31).
   private static final int INDETERMINATE_FLAG = 1 << 16;
+  private static final int EMITTER_SHIFT = 17;
   private static final int INITIAL_LABEL_BYTES = 8;
   private static final ValueSummary.Kind[] KINDS = ValueSummary.Kind.values();
 
@@ -56,7 +57,8 @@ final class PackedAccesses {
     int flags =
         before.kind().ordinal()
             | (after.kind().ordinal() << 8)
-            | (access.isIndeterminate() ? INDETERMINATE_FLAG : 0);
+            | (access.isIndeterminate() ? INDETERMINATE_FLAG : 0)
+            | ((int) access.getEmitterId() << EMITTER_SHIFT);
     long endMicros = access.getEndMicros();
     access.writeLabel(labels);
     int base = addEntry(operation);
@@ -121,6 +123,10 @@ final class PackedAccesses {
 
   int getFieldHash(int slot) {
     return (int) (getWord(slot, FIELD_AND_FLAGS_PAIR) >> 32);
+  }
+
+  int getEmitterDigest(int slot) {
+    return (int) getWord(slot, FIELD_AND_FLAGS_PAIR) >>> EMITTER_SHIFT;
   }
 
   long getTraceId(int slot) {

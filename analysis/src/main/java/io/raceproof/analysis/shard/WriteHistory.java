@@ -57,8 +57,16 @@ final class WriteHistory {
   /** Returns other traces that wrote during the conflict, or ran during it and wrote afterwards. */
   List<Long> listConcurrentWriters() {
     long endMicros = conflict.getEndMicros();
-    loadWrites(conflict.getStartMicros(), index -> log.getTraceStartMicros(index) <= endMicros);
-    return streamOtherWrites()
+    AccessRecord later = conflict.later().access();
+    // A SQL insert draws its id before its commit, which is its only access.
+    long startMicros =
+        later.type() == AccessType.APPEND
+                && later.site().derivedValues()
+                && !conflict.earlier().isWrite()
+            ? Math.min(conflict.getStartMicros(), later.position().traceStartMicros())
+            : conflict.getStartMicros();
+    loadWrites(startMicros, index -> log.getTraceStartMicros(index) <= endMicros);
+    return streamOtherWrites(startMicros)
         .map(AccessRecord::position)
         .sorted(Comparator.comparingLong(Position::endMicros))
         .map(Position::traceId)
@@ -124,7 +132,8 @@ final class WriteHistory {
             "the key changed between the accesses, and no recorded write produced its new value");
       }
       if (!isExplained(observation)
-          && streamOtherWrites().anyMatch(write -> mayExplain(write, observation))) {
+          && streamOtherWrites(conflict.getStartMicros())
+              .anyMatch(write -> mayExplain(write, observation))) {
         return createEvidence(
             MissingEvidence.Cause.INDETERMINATE_WRITE,
             "the key changed between the accesses, after a write that received no reply");
@@ -133,9 +142,9 @@ final class WriteHistory {
     return null;
   }
 
-  private Stream<AccessRecord> streamOtherWrites() {
+  private Stream<AccessRecord> streamOtherWrites(long fromMicros) {
     return writes.stream()
-        .filter(write -> write.position().endMicros() >= conflict.getStartMicros())
+        .filter(write -> write.position().endMicros() >= fromMicros)
         .filter(
             write ->
                 write.position().traceId() != conflict.earlier().getPosition().traceId()
@@ -163,8 +172,9 @@ final class WriteHistory {
     ValueSummary from = previous.after();
     ValueSummary to = next.before();
     // The value before an increment is computed: a fraction is rounded, and 0 may be an absent key.
+    // An increment under WATCH is recorded as a claim.
     boolean approximate =
-        next.type() == AccessType.INCREMENT
+        (next.type() == AccessType.INCREMENT || next.type() == AccessType.CLAIM)
             && (to.kind() != ValueSummary.Kind.NUMBER || to.number() == 0);
     return !approximate
         && previous.position().endMicros() < next.position().startMicros()

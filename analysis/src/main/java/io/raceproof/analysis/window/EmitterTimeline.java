@@ -92,7 +92,8 @@ final class EmitterTimeline {
     }
     for (UnwatchedOperation operation : receipt.header().unwatched()) {
       String key = operation.library() + " " + operation.description();
-      if (unwatched.size() < MAX_UNWATCHED_COUNT || unwatched.containsKey(key)) {
+      if (unwatched.size() < (operation.isDisabledHook() ? 2 : 1) * MAX_UNWATCHED_COUNT
+          || unwatched.containsKey(key)) {
         unwatched.merge(
             key,
             operation,

@@ -25,6 +25,20 @@ class WriteHistoryTest {
         .allSatisfy(witness -> assertThat(witness.missingEvidence()).isEmpty());
   }
 
+  @Test
+  void watchedIncrementOfAbsentKeyIsNoUnrecordedWrite() {
+    AccessHistory history = new AccessHistory(64 << 20);
+    AccessHistory.Request first = history.startRequest(1, 0);
+    AccessHistory.Request second = history.startRequest(1, 0);
+    first.addAccess(1, AccessType.READ, 10, ValueSummary.ABSENT, ValueSummary.ABSENT);
+    second.addAccess(1, AccessType.READ, 20, ValueSummary.ABSENT, ValueSummary.ABSENT);
+    first.addAccess(2, AccessType.CLAIM, 30, summarize("0"), summarize("7"));
+
+    assertThat(history.runShard(20_000))
+        .isNotEmpty()
+        .allSatisfy(witness -> assertThat(witness.missingEvidence()).isEmpty());
+  }
+
   private static ValueSummary summarize(String value) {
     return ValueSummary.of(Bytes.ofUtf8(value));
   }

@@ -62,7 +62,10 @@ final class CandidateAssembly {
             trace ->
                 keys.add(
                     new LookupKey(
-                        LookupKey.Kind.TRACE, trace.traceId(), 0, offer.witness().startMicros())));
+                        LookupKey.Kind.TRACE,
+                        closure.getRecordedTraceId(trace.traceId()),
+                        0,
+                        offer.witness().startMicros())));
     for (TraceClosure.Link link :
         Stream.concat(closure.getLinks().stream(), closure.getCheckLinks().stream()).toList()) {
       long nearMicros = link.event().position().startMicros();
@@ -123,11 +126,14 @@ final class CandidateAssembly {
       // These traces may gain detached work while the candidate waits.
       traces.forEach(trace -> wholeTraceIds.remove(trace.traceId()));
     }
+    List<String> omissions = new ArrayList<>(closure.listOmissions());
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
       if (state == State.COMPLETE) {
 
         traces.add(trace);
+      } else if (closure.mayBeCheck(trace)) {
+        omissions.add("the incomplete related trace " + Long.toHexString(trace.traceId()));
       }
       pending |=
           state == State.OPEN
@@ -139,7 +145,7 @@ final class CandidateAssembly {
       return null;
     }
     traces.removeIf(trace -> trace.events().isEmpty());
-    return new Candidate(offer.witness(), traces, List.copyOf(missing));
+    return new Candidate(closure.getWitness(), traces, List.copyOf(missing), null, omissions);
   }
 
   private Completeness judgeTrace(Trace trace, WindowView view) {

@@ -1,15 +1,19 @@
 package io.raceproof.collector.candidate;
 
+import io.raceproof.analysis.trace.CopiedRequests;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +27,6 @@ import java.util.function.LongConsumer;
 final class TraceClosure {
   private static final int MAX_TRACE_COUNT = 24;
   private static final int MAX_MESSAGE_COUNT = 64;
-  private static final int MAX_DELIVERY_COUNT = 4;
   private static final int MAX_CHECK_MESSAGE_COUNT = 12;
 
   /** One message of an event in the closure, and whether the other side's event was found. */
@@ -33,21 +36,49 @@ final class TraceClosure {
     }
   }
 
-  private final Witness witness;
+  private record EventKey(EventId id, long emitterId) {}
+
+  private final Witness offeredWitness;
+  private final Map<EventKey, Event> fetchedEvents = new LinkedHashMap<>();
   private final Map<Long, Map<StepPath, Event>> eventsByTrace = new HashMap<>();
   private final Map<Long, List<Event>> eventsByMessage = new HashMap<>();
   private final List<Long> traceIds = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
   private final Set<Long> relatedTraceIds = new LinkedHashSet<>();
   private final List<Link> checkLinks = new ArrayList<>();
+  private final Set<String> omissions = new LinkedHashSet<>();
+  private Witness witness;
 
   TraceClosure(Witness witness) {
+    offeredWitness = witness;
     this.witness = witness;
     computeClosure();
   }
 
+  /** Returns the offered witness, with the ids of {@link CopiedRequests} if it pairs such. */
+  Witness getWitness() {
+    return witness;
+  }
+
+  /** Returns the id under which collectors store the events of the trace {@code traceId}. */
+  long getRecordedTraceId(long traceId) {
+    if (traceId == witness.first().traceId()) {
+      return offeredWitness.first().traceId();
+    }
+    return traceId == witness.second().traceId() ? offeredWitness.second().traceId() : traceId;
+  }
+
   void addEvents(List<Event> events) {
-    for (Event event : events) {
+    events.forEach(
+        event ->
+            fetchedEvents.putIfAbsent(
+                new EventKey(event.getId(), event.origin().emitterId()), event));
+    CopiedRequests.Separation separation =
+        CopiedRequests.separateRequests(offeredWitness, fetchedEvents.values());
+    witness = separation.witness();
+    eventsByTrace.clear();
+    eventsByMessage.clear();
+    for (Event event : separation.events()) {
       if (eventsByTrace
               .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())
               .putIfAbsent(event.getPath(), event)
@@ -77,6 +108,11 @@ final class TraceClosure {
         .toList();
   }
 
+  /** Describes what the limits exclude from the closure. */
+  List<String> listOmissions() {
+    return List.copyOf(omissions);
+  }
+
   List<Link> getLinks() {
     return links;
   }
@@ -93,6 +129,7 @@ final class TraceClosure {
   private void computeClosure() {
     traceIds.clear();
     links.clear();
+    omissions.clear();
     computeRelatedTraces();
     includeTrace(witness.first().traceId());
     includeTrace(witness.second().traceId());
@@ -100,6 +137,7 @@ final class TraceClosure {
       for (Event event : getTrace(traceIds.get(index)).events()) {
         for (MessageLink message : event.messages()) {
           if (links.size() == MAX_MESSAGE_COUNT) {
+            omissions.add("the messages after the first " + MAX_MESSAGE_COUNT);
             return;
           }
           links.add(followMessage(event, message, this::includeTrace));
@@ -116,30 +154,33 @@ final class TraceClosure {
     checkLinks.clear();
     relatedTraceIds.clear();
     relatedTraceIds.addAll(witness.relatedTraceIds());
-    if (witness.anomaly() != Anomaly.NONE
-        || witness.signature().firstSiteId() != witness.signature().secondSiteId()) {
-      return;
-    }
     List<Event> events =
         witness.relatedTraceIds().stream()
             .map(this::getTrace)
-            .filter(this::isCheck)
+            .filter(this::mayBeCheck)
             .flatMap(trace -> trace.events().stream())
             .toList();
     for (Event event : events) {
       for (MessageLink message : event.messages()) {
         if (checkLinks.size() < MAX_CHECK_MESSAGE_COUNT) {
-          checkLinks.add(followMessage(event, message, relatedTraceIds::add));
+          checkLinks.add(followMessage(event, message, this::includeRelatedTrace));
+        } else {
+          omissions.add(
+              "the messages of earlier checks after the first " + MAX_CHECK_MESSAGE_COUNT);
         }
       }
     }
   }
 
-  private boolean isCheck(Trace trace) {
-    return trace.events().stream()
-        .flatMap(event -> event.accesses().stream())
-        .noneMatch(
-            access -> access.type().isWrite() && access.resource().hashKey() == witness.keyHash());
+  /** Whether the related {@code trace} may start the workflow of one side of the witness. */
+  boolean mayBeCheck(Trace trace) {
+    return witness.anomaly() == Anomaly.NONE
+        && witness.signature().firstSiteId() == witness.signature().secondSiteId()
+        && trace.events().stream()
+            .flatMap(event -> event.accesses().stream())
+            .noneMatch(
+                access ->
+                    access.type().isWrite() && access.resource().hashKey() == witness.keyHash());
   }
 
   private Link followMessage(Event event, MessageLink message, LongConsumer traceIdConsumer) {
@@ -149,14 +190,28 @@ final class TraceClosure {
   }
 
   private void includeTrace(long traceId) {
-    if (traceIds.size() < MAX_TRACE_COUNT && !traceIds.contains(traceId)) {
-      traceIds.add(traceId);
+    addTraceId(traceIds, traceId);
+  }
+
+  private void includeRelatedTrace(long traceId) {
+    addTraceId(relatedTraceIds, traceId);
+  }
+
+  private void addTraceId(Collection<Long> ids, long traceId) {
+    if (ids.contains(traceId)) {
+      return;
+    }
+    if (ids.size() < MAX_TRACE_COUNT) {
+      ids.add(traceId);
+    } else {
+      omissions.add("the linked traces after the first " + MAX_TRACE_COUNT);
     }
   }
 
   /**
    * Returns a delivery's publish, or a publish's deliveries. Messages with equal content share an
-   * id, so time picks among them.
+   * id, so time picks among them: after an equal publish, only the first delivery at each site
+   * counts.
    */
   private List<Event> findCounterparts(Event event, long messageId) {
     List<Event> events =
@@ -176,7 +231,8 @@ final class TraceClosure {
       if (other.kind() != EventKind.ENTRY) {
         republished |= other.position().startMicros() > event.position().startMicros();
       } else if (mayPrecede(event, other)
-          && deliveries.size() < (republished ? 1 : MAX_DELIVERY_COUNT)) {
+          && !(republished
+              && deliveries.stream().map(Event::site).anyMatch(other.site()::equals))) {
         deliveries.add(other);
       }
     }

@@ -1,6 +1,7 @@
 package io.raceproof.collector.io;
 
 import io.raceproof.collector.platform.Disk;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public final class FileDisk implements Disk, Closeable {
 
   public FileDisk(Path directory) throws IOException {
     this.directory = PrivateFiles.createDirectory(directory.toAbsolutePath());
-    syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
+    Directories.forcePath(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
     lockChannel =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -73,9 +74,13 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncSegment(long segmentId) throws IOException {
-    openSegment(segmentId).force(false);
+    if (openChannel != null && openSegmentId == segmentId) {
+      openChannel.force(false);
+    } else {
+      Directories.forcePath(getPath(segmentId));
+    }
     if (!directorySynced) {
-      syncDirectory(directory);
+      Directories.forcePath(directory);
       directorySynced = true;
     }
   }
@@ -139,11 +144,5 @@ public final class FileDisk implements Disk, Closeable {
     // String.format took over half of the time of a log replay's reads.
     String digits = Long.toString(segmentId);
     return directory.resolve("0".repeat(Math.max(0, 18 - digits.length())) + digits + SUFFIX);
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

@@ -312,6 +312,8 @@ public final class BatchLog {
   }
 
   private void recoverSegment(long segmentId) throws IOException {
+    // A killed process's last records may be only in the page cache, and now count as copies.
+    disk.syncSegment(segmentId);
     byte[] bytes = disk.readBytes(segmentId, 0, Integer.MAX_VALUE);
     Segment segment = new Segment(segmentId);
     int skippedBytes = 0;

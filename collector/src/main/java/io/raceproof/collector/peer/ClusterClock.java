@@ -42,6 +42,7 @@ public final class ClusterClock implements Scheduler {
 
   private long spreadMicros;
   private boolean agreed;
+  private boolean hasHadPeers;
 
   public ClusterClock(Scheduler system) {
     this.system = system;
@@ -123,6 +124,25 @@ public final class ClusterClock implements Scheduler {
         new OffsetRange((near ? upper : lower).minMicros, upper.maxMicros)
             .clampOffset(offsetMicros, 0);
 
+    hasHadPeers |= collectorCount > 1;
+    // While all peers are down, nothing would outvote a jump of this system clock.
+    if (!hasHadPeers || !measured.isEmpty()) {
+      followSystemClocks(measured, lowerIndex, upperIndex);
+    }
+
+    OffsetRange other = near ? upper : lower;
+    spreadMicros =
+        Math.max(
+            2 * offsetMicros - other.minMicros - upper.minMicros,
+            other.maxMicros + upper.maxMicros - 2 * offsetMicros);
+    joinedMicros = collectorCount == 0 ? now : joinedMicros;
+    agreed |=
+        now - joinedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS
+            || (collectorCount > 0
+                && measured.stream().filter(this::agreesWith).count() >= collectorCount / 2);
+  }
+
+  private void followSystemClocks(List<Peer> measured, int lowerIndex, int upperIndex) {
     // The slack keeps the time from stepping when a change of members moves the system clocks'
     // median.
     long systemOffsetMicros = measureSystemOffset();
@@ -135,17 +155,6 @@ public final class ClusterClock implements Scheduler {
                         measured, ClockReading::systemOffsetMicros, systemOffsetMicros, upperIndex)
                     .maxMicros)
             .clampOffset(offsetMicros, HybridClock.MAX_DRAG_MICROS);
-
-    OffsetRange other = near ? upper : lower;
-    spreadMicros =
-        Math.max(
-            2 * offsetMicros - other.minMicros - upper.minMicros,
-            other.maxMicros + upper.maxMicros - 2 * offsetMicros);
-    joinedMicros = collectorCount == 0 ? now : joinedMicros;
-    agreed |=
-        now - joinedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS
-            || (collectorCount > 0
-                && measured.stream().filter(this::agreesWith).count() >= collectorCount / 2);
   }
 
   private boolean agreesWith(Peer peer) {

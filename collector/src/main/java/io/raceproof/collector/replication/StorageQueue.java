@@ -68,6 +68,7 @@ public final class StorageQueue {
 
   /** Whether the batch is queued or was just stored, so that adding it costs nothing. */
   public boolean hasBatch(BatchId id) {
+    expireStoredIds();
     return entries.containsKey(id) || storedIds.contains(id) || olderStoredIds.contains(id);
   }
 
@@ -132,13 +133,19 @@ public final class StorageQueue {
           now - entry.queuedMicros > MAX_DELAY_MICROS + threadWaitMicros
               ? Math.max(NEGLIGIBLE_BYTES, burstBytes - entry.length)
               : Math.min(MAX_BURST_BYTES, burstBytes + entry.length / 8);
-      if (now - storedIdsMicros > RESEND_MEMORY_MICROS) {
-        storedIdsMicros = now;
-        olderStoredIds = storedIds;
-        storedIds = new HashSet<>();
-      }
+      expireStoredIds();
       storedIds.add(id);
     }
     entry.listeners.forEach(listener -> listener.accept(durable));
+  }
+
+  /** An idle collector must forget ids too, because retention deletes their batches. */
+  private void expireStoredIds() {
+    long ageMicros = scheduler.getMonotonicMicros() - storedIdsMicros;
+    if (ageMicros > RESEND_MEMORY_MICROS) {
+      storedIdsMicros += ageMicros;
+      olderStoredIds = ageMicros > 2 * RESEND_MEMORY_MICROS ? Set.of() : storedIds;
+      storedIds = new HashSet<>();
+    }
   }
 }

@@ -136,6 +136,7 @@ public final class ShardHost {
     AccessView access = new AccessView();
     for (ByteReader reader = new ByteReader(chunks); reader.remaining() > 0; ) {
       BatchId id = new BatchId(reader.readLong(), reader.readVarLong());
+      access.setEmitterId(id.emitterId());
       long shuffledEpoch = reader.readVarLong();
       long receivedMicros = reader.readVarLong();
       for (Shard shard : shards) {

@@ -132,6 +132,19 @@ class ClusterClockTest {
   }
 
   @Test
+  void stepOfTheOnlyRunningCollectorMovesNothing() {
+    addHosts(0, 0, 0);
+    runTicks(5, 0);
+    hosts.subList(1, 3).clear();
+    runTicks(200, 0);
+
+    hosts.get(0).skewMicros = HOUR_MICROS;
+    runTicks(5, 0);
+
+    assertThat(hosts.get(0).measureError()).isZero();
+  }
+
+  @Test
   void twoDistantClocksReportTheirSpread() {
     addHosts(0, HOUR_MICROS);
 

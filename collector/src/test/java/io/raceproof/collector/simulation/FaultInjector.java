@@ -112,8 +112,9 @@ final class FaultInjector {
         yield () -> {
           peer.process.setPaused(false);
           if (cluster.queue.getNowMicros() - startMicros
-              > SimulatedCluster.SETTINGS.horizon().toSeconds() * EventQueue.SECOND) {
-            cluster.history.doubleLossMicros.add(startMicros);
+              > SimulatedCluster.SETTINGS.horizon().toSeconds() * EventQueue.SECOND
+                  + SimulatedCluster.SETTINGS.getWindowDeadlineMicros()) {
+            recordDoubleLoss(List.of(collector, peer), startMicros);
           }
         };
       }
@@ -194,6 +195,17 @@ final class FaultInjector {
       case WITHHELD_BATCH ->
           toggleFault(withheld -> emitter.withheldSequence = withheld ? emitter.nextSequence : -1);
     };
+  }
+
+  private void recordDoubleLoss(List<SimulatedCollector> lost, long micros) {
+    cluster.history.doubleLossMicros.add(micros);
+    cluster.history.batches.values().stream()
+        .filter(sent -> sent.acknowledgedMicros <= micros)
+        .filter(
+            sent ->
+                cluster.collectors.stream()
+                    .noneMatch(other -> !lost.contains(other) && other.hasEverSynced(sent.batch)))
+        .forEach(cluster.history.doublyLostBatches::add);
   }
 
   private static Runnable crashCollector(SimulatedCollector collector, Runnable damageDisk) {

@@ -5,9 +5,11 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.Candidate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What crossed the system's boundary in one simulation. It holds none of the cluster's own
@@ -34,8 +36,11 @@ final class History {
   final List<Candidate> candidates = new ArrayList<>();
   final List<String> faults = new ArrayList<>();
 
-  /** When a disk was erased while a peer, the other holder, left for longer than the horizon. */
+  /** When a disk was erased while a peer, the other holder, left for horizon + deadline. */
   final List<Long> doubleLossMicros = new ArrayList<>();
+
+  /** The batches that only the two collectors of a double loss had stored. */
+  final Set<SentBatch> doublyLostBatches = new HashSet<>();
 
   final List<String> violations = new ArrayList<>();
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.codec.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -153,5 +155,18 @@ class MembershipChangeTest {
             collector ->
                 cluster.controller.findStatus(collector.host).orElseThrow().ingestion().lagMillis())
         .allMatch(lagMillis -> lagMillis < 3000);
+  }
+
+  @Test
+  void recoverySyncsTheRecordsOfAKilledProcess() throws IOException {
+    SimulatedCollector collector = cluster.collectors.get(0);
+    collector.process.killProcess();
+    byte[] unsynced = {1, 2, 3};
+    collector.getDisk().appendBytes(0, List.of(ByteBuffer.wrap(unsynced)));
+    assertThat(collector.getDisk().hasSynced(unsynced)).isFalse();
+
+    collector.startProcess();
+
+    assertThat(collector.getDisk().hasSynced(unsynced)).isTrue();
   }
 }

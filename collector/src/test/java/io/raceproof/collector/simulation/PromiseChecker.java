@@ -106,14 +106,14 @@ final class PromiseChecker {
   }
 
   void checkHistory(List<Workload.Race> races) {
-    races.stream().filter(race -> !precedesDoubleLoss(race)).forEach(this::checkRaceIsAnalyzed);
+    races.forEach(this::checkRaceIsAnalyzed);
     history.candidates.stream()
         .filter(candidate -> candidate.missingEvidence().isEmpty())
         .forEach(this::checkCandidateIsComplete);
     cluster.emitters.forEach(this::checkLossIsOpen);
   }
 
-  /** The stated limit of durability: both copies of a batch left before its window was judged. */
+  /** Both copies of a batch left before its window was judged, so the race may stay incomplete. */
   private boolean precedesDoubleLoss(Workload.Race race) {
     return history.doubleLossMicros.stream()
         .anyMatch(
@@ -135,6 +135,13 @@ final class PromiseChecker {
                 event -> findBatch(event).filter(History.SentBatch::isAcknowledged).isPresent())) {
       return;
     }
+    if (precedesDoubleLoss(race)
+        && events.stream()
+            .filter(event -> !event.accesses().isEmpty())
+            .flatMap(event -> findBatch(event).stream())
+            .anyMatch(history.doublyLostBatches::contains)) {
+      return;
+    }
     List<Candidate> candidates =
         history.candidates.stream()
             .filter(candidate -> candidate.witness().keyHash() == race.keyHash())
@@ -143,7 +150,8 @@ final class PromiseChecker {
       reportViolation(
           DURABILITY,
           "the acknowledged race at " + formatTime(race.startMicros()) + " has no candidate");
-    } else if (isEverythingAcknowledged(race.startMicros() + 4 * EventQueue.SECOND, timelyMicros)
+    } else if (!precedesDoubleLoss(race)
+        && isEverythingAcknowledged(race.startMicros() + 4 * EventQueue.SECOND, timelyMicros)
         && candidates.stream().noneMatch(candidate -> candidate.missingEvidence().isEmpty())) {
       reportViolation(
           DURABILITY,

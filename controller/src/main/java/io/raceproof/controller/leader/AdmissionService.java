@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Priority;
+import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.SignatureTable;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
@@ -10,6 +11,7 @@ import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence.Cause;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
@@ -27,6 +29,10 @@ import java.util.function.Predicate;
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
   private static final long OFFER_TIMEOUT_MILLIS = 1000;
+
+  /** The causes that the deletion of analyzed batches can produce. */
+  private static final Set<Cause> RETENTION_CAUSES =
+      Set.of(Cause.MISSING_BATCH, Cause.EVICTED, Cause.PARTIAL_TRACE);
 
   /** Lets one request of offers at a time compete with heartbeats for the state's lock. */
   private final Semaphore offerPermit = new Semaphore(1, /* fair= */ true);
@@ -92,12 +98,7 @@ final class AdmissionService implements CandidateSink {
   public void submitCandidate(PackedCandidate candidate) throws IOException {
     Witness witness = candidate.witness();
     if (!candidate.missingEvidence().isEmpty()) {
-      String reason =
-          access.callLocked(
-              state ->
-                  MissingEvidenceText.describeAll(state.getRoster(), candidate.missingEvidence()));
-      access.commitCommand(
-          new StateCommand.MarkIncomplete(witness, candidate.conflict(), reason, access.getTime()));
+      markIncomplete(candidate);
     } else if (access.callLocked(state -> hasCapacity(state, witness))) {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitCommand(
@@ -108,6 +109,36 @@ final class AdmissionService implements CandidateSink {
       access.runLocked(state -> untested.markDeferred(witness, access.getTime()));
     }
     access.runLocked(state -> reservations.releaseWitness(witness));
+  }
+
+  private void markIncomplete(PackedCandidate candidate) throws IOException {
+    if (access.callLocked(state -> isExpiredRepeat(state, candidate))) {
+      return;
+    }
+    Witness witness = candidate.witness();
+    String reason =
+        access.callLocked(
+            state ->
+                MissingEvidenceText.describeAll(state.getRoster(), candidate.missingEvidence()));
+    access.commitCommand(
+        new StateCommand.MarkIncomplete(witness, candidate.conflict(), reason, access.getTime()));
+  }
+
+  /**
+   * A rebuilt shard offers old witnesses again, and retention may have deleted their evidence. Such
+   * a candidate must not override the verdict on a complete candidate of its class.
+   */
+  private static boolean isExpiredRepeat(ControllerState state, PackedCandidate candidate) {
+    if (!candidate.missingEvidence().stream()
+        .allMatch(evidence -> RETENTION_CAUSES.contains(evidence.cause()))) {
+      return false;
+    }
+    Witness witness = candidate.witness();
+    SignatureHistory history = state.getSignatures().getHistory(witness.signature());
+    return TimeUnit.MILLISECONDS.toMicros(history.getClassHistory(witness).lastReplayMillis())
+            > witness.endMicros()
+        || state.getJobs().listGroupJobs(history.getId()).stream()
+            .anyMatch(job -> witness.equals(job.witness()));
   }
 
   /** Can be false if the reservation has expired, or if the candidates are large. */

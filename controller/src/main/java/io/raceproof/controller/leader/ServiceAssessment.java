@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.protocol.batch.Gap;
+import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.ServiceCoverage;
@@ -24,12 +25,12 @@ final class ServiceAssessment {
           Gap.Cause.HOOK_FAILURE, Cause.AGENT_ERROR);
 
   private final Set<String> catalogServices;
-  private final Map<String, List<Gap.Cause>> gapsByEmitter = new HashMap<>();
+  private final Map<String, EmitterProgress> progressByEmitter = new HashMap<>();
 
   ServiceAssessment(Set<String> catalogServices, List<EmitterProgress> progressReports) {
     this.catalogServices = catalogServices;
     for (EmitterProgress progress : progressReports) {
-      gapsByEmitter.put(EmitterStatus.formatId(progress.emitterId()), progress.gapCauses());
+      progressByEmitter.put(EmitterStatus.formatId(progress.emitterId()), progress);
     }
   }
 
@@ -70,8 +71,16 @@ final class ServiceAssessment {
     if (instance.state() == EmitterStatus.State.SILENT) {
       return List.of(Cause.SILENT);
     }
-    return gapsByEmitter.getOrDefault(instance.id(), List.of()).stream()
-        .flatMap(gap -> Stream.ofNullable(CAUSES_BY_GAP.get(gap)))
+    EmitterProgress progress = progressByEmitter.get(instance.id());
+    if (progress == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            progress.gapCauses().stream().flatMap(gap -> Stream.ofNullable(CAUSES_BY_GAP.get(gap))),
+            progress.unwatched().stream()
+                .filter(UnwatchedOperation::isDisabledHook)
+                .limit(1)
+                .map(operation -> Cause.HOOK_DISABLED))
         .toList();
   }
 }

@@ -23,12 +23,15 @@ import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FindingLifecycleTest {
   private TestLeader leader;
@@ -164,10 +167,7 @@ class FindingLifecycleTest {
 
   @Test
   void incompleteCandidateIsNeverReplayedAndDoesNotUseUpItsClass() throws IOException {
-    MissingEvidence missing =
-        new MissingEvidence(MissingEvidence.Cause.MISSING_BATCH, 0xabc, 4, 6, "");
-    leader.submitCandidate(
-        Samples.createCandidate(createAnomaly(1), Samples.SERVICE, "build-1", missing));
+    submitIncompleteCandidate(createAnomaly(1), MissingEvidence.Cause.MISSING_BATCH);
 
     assertThat(leader.leaseJob()).isNull();
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCOMPLETE);
@@ -179,6 +179,45 @@ class FindingLifecycleTest {
     assertThat(leader.offerWitness(complete).accepted()).isTrue();
     leader.replayWitness(complete, createConfirmed("a"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MISSING_BATCH, 10, REFUTED",
+    "EVICTED, 10, REFUTED",
+    "PARTIAL_TRACE, 10, REFUTED",
+    "LATE_BATCH, 10, INCOMPLETE",
+    "MISSING_BATCH, 0, INCOMPLETE"
+  })
+  void verdictSurvivesOnlyTheExpiryOfOlderEvidence(
+      MissingEvidence.Cause cause, int verdictDelaySeconds, FindingState expectedState)
+      throws IOException {
+    Witness witness = createAnomaly(1);
+    leader.now = Instant.ofEpochMilli(witness.endMicros() / 1000).plusSeconds(verdictDelaySeconds);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.replayWitness(witness, REFUTED);
+
+    submitIncompleteCandidate(witness, cause);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void queuedCandidateSurvivesTheExpiryOfItsEvidence() throws IOException {
+    Witness witness = createAnomaly(1);
+    leader.submitWitness(witness);
+
+    submitIncompleteCandidate(witness, MissingEvidence.Cause.MISSING_BATCH);
+    leader.completeJob(leader.leaseJob(), REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.REFUTED);
+  }
+
+  private void submitIncompleteCandidate(Witness witness, MissingEvidence.Cause cause)
+      throws IOException {
+    leader.submitCandidate(
+        Samples.createCandidate(
+            witness, Samples.SERVICE, "build-1", new MissingEvidence(cause, 0xabc, 4, 6, "")));
   }
 
   @Test

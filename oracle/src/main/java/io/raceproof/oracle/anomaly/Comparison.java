@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -41,6 +42,8 @@ public final class Comparison {
   private final Map<Observation, List<Cell>> differences = new LinkedHashMap<>();
   private final Map<Integer, Acceptance> acceptances = new HashMap<>();
   private @Nullable Inputs inputs;
+  private @Nullable DependencyGraph graph;
+  private @Nullable Set<List<Object>> serialSteps;
 
   /** Creates a comparison with no reference yet. */
   public Comparison(Context context, Subject subject, Function<Subject, Observation> observation) {
@@ -115,12 +118,24 @@ public final class Comparison {
   }
 
   public DependencyGraph getGraph() {
-    return new DependencyGraph(this);
+    if (graph == null) {
+      graph = new DependencyGraph(this);
+    }
+    return graph;
   }
 
   public boolean haveSamePattern(Resource first, Resource second) {
     return first.store().equals(second.store())
         && getLaboratory().getPattern(first).equals(getLaboratory().getPattern(second));
+  }
+
+  /** Returns a name that the corresponding cells of all entities share. */
+  public String describeKind(Cell cell) {
+    return getLaboratory().getPattern(findConcreteKey(cell))
+        + " "
+        + KeyPattern.inferPattern(cell.resource().field())
+        + " "
+        + cell.path();
   }
 
   public Stream<Integer> streamActors() {
@@ -225,10 +240,25 @@ public final class Comparison {
   public Acceptance getAcceptance(int actor) {
     return actor < 0
         ? Acceptance.ACCEPTED
-        : acceptances.computeIfAbsent(
-            actor,
-            unused ->
-                Acceptance.classifyBehavior(suspect.getBehavior(actor), getSoloBehavior(actor)));
+        : acceptances.computeIfAbsent(actor, unused -> classifyActor(actor));
+  }
+
+  /**
+   * A retry takes another path, but its answer is one that a serial order gives for the same work.
+   */
+  private Acceptance classifyActor(int actor) {
+    Behavior actual = suspect.getBehavior(actor);
+    Behavior alone = getSoloBehavior(actor);
+    boolean answeredAsAccepted =
+        !actual.answer().isEmpty()
+            && actual.actions().equals(alone.actions())
+            && streamFullRuns()
+                .map(run -> run.getBehavior(actor))
+                .anyMatch(
+                    serial ->
+                        serial.answer().equals(actual.answer())
+                            && Acceptance.classifyBehavior(serial, alone) == Acceptance.ACCEPTED);
+    return answeredAsAccepted ? Acceptance.ACCEPTED : Acceptance.classifyBehavior(actual, alone);
   }
 
   /**
@@ -236,13 +266,18 @@ public final class Comparison {
    * does.
    */
   public boolean isContentionStep(RunStep step) {
-    return Behavior.isOperation(step)
-        && streamSerialRuns()
-            .flatMap(run -> run.getRun().steps().stream())
-            .noneMatch(
-                other ->
-                    other.stepKey().equals(step.stepKey())
-                        && other.event().site().frames().equals(step.event().site().frames()));
+    if (serialSteps == null) {
+      serialSteps =
+          streamSerialRuns()
+              .flatMap(run -> run.getRun().steps().stream())
+              .map(Comparison::identifyStep)
+              .collect(Collectors.toSet());
+    }
+    return Behavior.isOperation(step) && !serialSteps.contains(identifyStep(step));
+  }
+
+  private static List<Object> identifyStep(RunStep step) {
+    return List.of(step.stepKey(), step.event().site().frames());
   }
 
   /** Whether every actor is accepted and takes no step in reaction to the others. */

@@ -5,31 +5,86 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the conflicts between a suspect run's actors that explain its differences. */
-public record DependencyGraph(Comparison comparison) {
+/**
+ * Finds the conflicts between a suspect run's actors that explain its differences. Not thread-safe.
+ */
+public final class DependencyGraph {
+  private final Comparison comparison;
+  private final Map<Integer, List<AntiDependency>> dependenciesByActor = new HashMap<>();
+  private final Map<List<List<Cell>>, List<Edge>> edgesByCells = new HashMap<>();
+
+  /**
+   * A read, the first write of another actor after it, and those of its rank's criteria that depend
+   * on no cell.
+   */
+  private record AntiDependency(
+      StepAccess read,
+      StepAccess write,
+      boolean otherResultSerially,
+      boolean readsEntity,
+      boolean stale) {}
+
+  DependencyGraph(Comparison comparison) {
+    this.comparison = comparison;
+  }
+
   /**
    * Returns, for each actor that has one, the read-write anti-dependency behind {@code cells}.
    * Interrupted spans come first.
    */
   public List<Edge> findAntiDependencies(List<Cell> cells) {
+    return findAntiDependencies(cells, List.of());
+  }
+
+  /**
+   * As {@link #findAntiDependencies(List)}, and prefers a read of a key like those of {@code
+   * checkedCells}.
+   */
+  public List<Edge> findAntiDependencies(List<Cell> cells, List<Cell> checkedCells) {
+    return edgesByCells.computeIfAbsent(
+        List.of(cells, checkedCells),
+        unused ->
+            selectEdges(
+                cells.stream().map(Cell::getKey).collect(Collectors.toSet()),
+                checkedCells.stream()
+                    .map(
+                        cell ->
+                            comparison.getLaboratory().getPattern(comparison.findConcreteKey(cell)))
+                    .collect(Collectors.toSet())));
+  }
+
+  private List<Edge> selectEdges(Set<Resource> harmedKeys, Set<String> checkedPatterns) {
     List<Edge> edges =
         comparison
             .streamActors()
             .flatMap(
                 actor ->
-                    streamAntiDependencies(actor, cells)
+                    listAntiDependencies(actor).stream()
                         .max(
-                            Comparator.<Edge>comparingInt(edge -> rankEdge(edge, cells))
-                                .thenComparingInt(edge -> edge.source().index()))
+                            Comparator.<AntiDependency>comparingInt(
+                                    dependency ->
+                                        rankDependency(dependency, harmedKeys, checkedPatterns))
+                                .thenComparingInt(dependency -> dependency.read.index()))
                         .stream())
+            .map(
+                dependency ->
+                    new Edge(
+                        dependency.read,
+                        dependency.write,
+                        findSpanEnd(dependency.read, harmedKeys)))
             .sorted(
                 Comparator.comparing((Edge edge) -> !edge.interruptsSpan())
                     .thenComparingInt(edge -> -edge.endIndex()))
@@ -73,43 +128,63 @@ public record DependencyGraph(Comparison comparison) {
         .toList();
   }
 
-  private Stream<Edge> streamAntiDependencies(int actor, List<Cell> cells) {
-    return comparison
-        .getSuspect()
-        .streamAccesses(actor)
-        .filter(read -> read.getType().isRead() && !read.getResource().isLock())
-        .flatMap(
-            read ->
-                comparison
-                    .getSuspect()
-                    .streamAccesses()
-                    .filter(
-                        write ->
-                            write.isWrite()
-                                && write.index() > read.index()
-                                && write.getActor() >= 0
-                                && write.getActor() != actor
-                                && write.overlaps(read))
-                    .limit(1)
-                    .flatMap(
-                        write ->
-                            findSpanEnd(read, cells).stream()
-                                .map(endIndex -> new Edge(read, write, endIndex))));
+  private List<AntiDependency> listAntiDependencies(int actor) {
+    Observation suspect = comparison.getSuspect();
+    return dependenciesByActor.computeIfAbsent(
+        actor,
+        unused -> {
+          int lastIndex = findLastIndex(actor);
+          List<StepAccess> writes =
+              suspect
+                  .streamAccesses()
+                  .filter(
+                      write ->
+                          write.isWrite() && write.getActor() >= 0 && write.getActor() != actor)
+                  .toList();
+          return suspect
+              .streamAccesses(actor)
+              .filter(
+                  read ->
+                      read.getType().isRead()
+                          && !read.getResource().isLock()
+                          && read.index() < lastIndex)
+              .flatMap(
+                  read ->
+                      writes.stream()
+                          .filter(write -> write.index() > read.index() && write.overlaps(read))
+                          .limit(1)
+                          .map(
+                              write ->
+                                  new AntiDependency(
+                                      read,
+                                      write,
+                                      hasOtherResultSerially(read),
+                                      !comparison.getInputs().collectIds(read.getKey()).isEmpty(),
+                                      isStale(read))))
+              .toList();
+        });
+  }
+
+  private int findLastIndex(int actor) {
+    List<RunStep> steps = comparison.getSuspect().getRun().steps();
+    return IntStream.range(0, steps.size())
+        .filter(index -> steps.get(index).actorIndex() == actor)
+        .max()
+        .orElse(-1);
   }
 
   /**
-   * Whether another actor's write made the edge's read stale before the reader itself wrote that
+   * Whether another actor's write made {@code read} stale before the reader itself wrote that
    * resource.
    */
-  public boolean isStale(Edge edge) {
-    return findNextWrite(edge.source())
-        .filter(next -> next.getActor() != edge.getActor())
-        .isPresent();
+  public boolean isStale(StepAccess read) {
+    return findNextWrite(read).filter(next -> next.getActor() != read.getActor()).isPresent();
   }
 
   public boolean hasStaleRead(int actor) {
-    return streamAntiDependencies(actor, List.of())
-        .anyMatch(edge -> edge.source().getType() != AccessType.INCREMENT && isStale(edge));
+    return listAntiDependencies(actor).stream()
+        .anyMatch(
+            dependency -> dependency.read.getType() != AccessType.INCREMENT && dependency.stale);
   }
 
   private Optional<StepAccess> findNextWrite(StepAccess access) {
@@ -125,44 +200,41 @@ public record DependencyGraph(Comparison comparison) {
    * Prefers the actor's next write to a harmed cell, then its next write to what it read, then its
    * last step.
    */
-  private Optional<Integer> findSpanEnd(StepAccess read, List<Cell> cells) {
+  private int findSpanEnd(StepAccess read, Set<Resource> harmedKeys) {
     Observation suspect = comparison.getSuspect();
     List<StepAccess> writes =
         suspect
             .streamAccesses(read.getActor())
             .filter(write -> write.index() > read.index() && write.getType() != AccessType.READ)
             .toList();
-    List<RunStep> steps = suspect.getRun().steps();
     return Stream.of(
-            writes.stream().filter(write -> isHarmed(write, cells)).map(StepAccess::index),
+            writes.stream().filter(write -> isHarmed(write, harmedKeys)).map(StepAccess::index),
             writes.stream().filter(read::overlaps).map(StepAccess::index),
             suspect.getCalls().stream()
                 .filter(call -> call.getActor() == read.getActor() && call.index() > read.index())
                 .map(OutsideCall::index),
-            writes.stream().map(StepAccess::index),
-            IntStream.range(read.index() + 1, steps.size())
-                .filter(index -> steps.get(index).actorIndex() == read.getActor())
-                .boxed()
-                .sorted(Comparator.reverseOrder()))
+            writes.stream().map(StepAccess::index))
         .flatMap(Function.identity())
-        .findFirst();
+        .findFirst()
+        .orElseGet(() -> findLastIndex(read.getActor()));
   }
 
-  private boolean isHarmed(StepAccess access, List<Cell> cells) {
-    return cells.stream()
-        .anyMatch(cell -> cell.getKey().equals(comparison.getSuspect().maskKey(access.getKey())));
+  private boolean isHarmed(StepAccess access, Set<Resource> harmedKeys) {
+    return harmedKeys.contains(comparison.getSuspect().maskKey(access.getKey()));
   }
 
-  private int rankEdge(Edge edge, List<Cell> cells) {
-    StepAccess read = edge.source();
+  private int rankDependency(
+      AntiDependency dependency, Set<Resource> harmedKeys, Set<String> checkedPatterns) {
+    StepAccess read = dependency.read;
     List<Boolean> criteria =
         List.of(
-            hasOtherResultSerially(read),
+            dependency.otherResultSerially,
             read.getType() == AccessType.READ,
             read.getType() != AccessType.INCREMENT,
-            isHarmed(read, cells),
-            !comparison.getInputs().collectIds(read.getKey()).isEmpty(),
-            isStale(edge),
+            checkedPatterns.contains(comparison.getLaboratory().getPattern(read.getKey())),
+            isHarmed(read, harmedKeys),
+            dependency.readsEntity,
+            dependency.stale,
             comparison.haveSamePattern(read.getKey(), comparison.getTrial().contested()));
     return criteria.stream().mapToInt(met -> met ? 1 : 0).reduce(0, (rank, bit) -> 2 * rank + bit);
   }

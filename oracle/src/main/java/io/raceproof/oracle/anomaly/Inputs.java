@@ -12,9 +12,11 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class Inputs {
   private static final int MIN_DIGEST_LENGTH = 8;
+  private static final Pattern PREFIX_OF_NUMBER = Pattern.compile("^[A-Za-z]+(?=\\d{3,}$)");
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
 
   private final Observation suspect;
@@ -65,25 +68,30 @@ public final class Inputs {
         .forEach(ids::add);
     Set<String> headerWords =
         Tokens.collectWords(roots.stream().flatMap(Inputs::streamHeaderValues));
+    Map<String, Set<Resource>> keysByStoredWord = new HashMap<>();
+    seed.streamCells()
+        .forEach(
+            cell ->
+                seed.collectWords(cell)
+                    .forEach(
+                        word ->
+                            keysByStoredWord
+                                .computeIfAbsent(word, unused -> new HashSet<>())
+                                .add(cell.getKey())));
     suspect
         .streamAccesses()
         .map(StepAccess::getKey)
         .distinct()
         .forEach(
-            key -> {
-              Set<String> storedWords =
-                  seed.streamCells()
-                      .filter(cell -> !cell.getKey().equals(key))
-                      .flatMap(cell -> seed.collectWords(cell).stream())
-                      .collect(Collectors.toSet());
-              collectVariableWords(key.key()).stream()
-                  .filter(
-                      word ->
-                          headerWords.contains(word)
-                              || storedWords.contains(word)
-                              || isDigest(word))
-                  .forEach(ids::add);
-            });
+            key ->
+                collectVariableWords(key.key()).stream()
+                    .filter(
+                        word ->
+                            headerWords.contains(word)
+                                || keysByStoredWord.getOrDefault(word, Set.of()).stream()
+                                    .anyMatch(other -> !other.equals(key))
+                                || isDigest(word))
+                    .forEach(ids::add));
   }
 
   /** Returns the words of a key or path that its pattern generalizes. */
@@ -113,7 +121,22 @@ public final class Inputs {
   /** Returns the ids that select {@code key}. */
   public Set<String> collectIds(Resource key) {
     return Tokens.streamWords(key.key() + " " + key.field())
+        // A key may join its prefix and an id with no separator.
+        .map(word -> ids.contains(word) ? word : PREFIX_OF_NUMBER.matcher(word).replaceFirst(""))
         .filter(ids::contains)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the whole arguments that occur in {@code key}. Two ids may consist of the same words.
+   */
+  public Set<String> collectArguments(Resource key) {
+    return streamFirstArguments()
+        .map(Leaf::value)
+        .filter(
+            value ->
+                Tokens.matchWords(List.of(value)).matcher(key.key() + " " + key.field()).find()
+                    && !value.isEmpty())
         .collect(Collectors.toSet());
   }
 
@@ -143,13 +166,17 @@ public final class Inputs {
 
   /** Returns the names under which the requests carry {@code word}. */
   public Set<String> collectArgumentNames(String word) {
-    return suspect.getRun().actorOrder().stream()
-        .limit(1)
-        .flatMap(actor -> suspect.getBehavior(actor).findRoot().stream())
-        .flatMap(root -> Messages.listArguments(root).stream())
+    return streamFirstArguments()
         .filter(leaf -> leaf.value().equals(word))
         .map(Leaf::getName)
         .collect(Collectors.toSet());
+  }
+
+  private Stream<Leaf> streamFirstArguments() {
+    return suspect.getRun().actorOrder().stream()
+        .limit(1)
+        .flatMap(actor -> suspect.getBehavior(actor).findRoot().stream())
+        .flatMap(root -> Messages.listArguments(root).stream());
   }
 
   /** Replaces the ids in {@code key} with placeholders, including those that are words. */
@@ -183,8 +210,12 @@ public final class Inputs {
                         leaf.element() ? leaf.value().replaceAll("[\\w.]+=", " ") : leaf.value())));
   }
 
-  /** Tracing headers identify a transmission, and say nothing about what is requested. */
   private static Stream<String> streamHeaderValues(Event root) {
+    return listHeaders(root).stream().map(HttpHeader::value);
+  }
+
+  /** Tracing headers identify a transmission, and say nothing about what is requested. */
+  public static List<HttpHeader> listHeaders(Event root) {
     return Messages.decodeRequest(root).stream()
         .flatMap(request -> request.headers().stream())
         .filter(
@@ -192,8 +223,8 @@ public final class Inputs {
                 !header
                     .name()
                     .matches(
-                        "host|content-length|date|.*(trace|span|request-id|correlation|raceproof).*"))
-        .map(HttpHeader::value);
+                        "host|content-length|content-type|accept|date|.*(trace|span|request-id|correlation|raceproof).*"))
+        .toList();
   }
 
   private static boolean isDigest(String word) {

@@ -2,17 +2,21 @@ package io.raceproof.oracle.anomaly;
 
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Site;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Fragments of summaries and reasons. */
 public final class Phrases {
   private static final int MAX_VALUE_LENGTH = 80;
+  private static final Pattern GENERATED_FIELD =
+      Pattern.compile("(?<=[{ ])[\\w.]+=" + Tokens.NOISE + "(?:, |(?=}))");
 
   private Phrases() {}
 
@@ -29,13 +33,20 @@ public final class Phrases {
     Cell cell =
         Collections.min(
             cells,
-            Comparator.comparingLong(
-                each ->
-                    comparison.listReferences().stream()
-                                .filter(reference -> reference.agreesOn(each, suspect))
-                                .count()
-                            * 2
-                        + (suspect.getValue(each) == null ? 1 : 0)));
+            Comparator.comparing(
+                    (Cell each) -> each.isState() && !comparison.getInputs().belongsToEntity(each))
+                .thenComparingLong(
+                    each ->
+                        comparison.listReferences().stream()
+                                    .filter(reference -> reference.agreesOn(each, suspect))
+                                    .count()
+                                * 2
+                            + (suspect.getValue(each) != null
+                                ? 0
+                                : suspect.countElements(each)
+                                        > comparison.findNearestReference().countElements(each)
+                                    ? 3
+                                    : 1)));
     String expected =
         comparison.listReferences().stream()
             .filter(reference -> !reference.agreesOn(cell, suspect))
@@ -72,7 +83,11 @@ public final class Phrases {
             cell.resource().key(),
             cell.resource().field(),
             cell.path(),
-            abbreviateText(Objects.toString(cell.element(), "")))
+            abbreviateText(
+                GENERATED_FIELD
+                    .matcher(Objects.toString(cell.element(), ""))
+                    .replaceAll("")
+                    .replace(", }", "}")))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }

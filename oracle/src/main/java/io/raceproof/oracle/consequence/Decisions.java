@@ -2,23 +2,18 @@ package io.raceproof.oracle.consequence;
 
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
-import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
-import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Resource;
-import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Finds code that decides a declared effect, or whether it accepts a request that writes, by a
@@ -26,7 +21,6 @@ import java.util.stream.Stream;
  */
 public record Decisions(Comparison comparison) {
   private static final int MAX_CELL_COUNT = 3;
-  private static final BigDecimal LARGE_STEP = BigDecimal.valueOf(1_000_000);
 
   /**
    * Describes a probe whose effects or acceptance after the suspect run match those after no
@@ -42,37 +36,62 @@ public record Decisions(Comparison comparison) {
 
   /** Describes a probe whose effects or acceptance change with one of {@code cells}. */
   public Optional<String> findDependentDecision(List<Cell> cells) {
+    return findDecisionByNumber(cells, /* withOwnProbes= */ true)
+        .or(
+            () ->
+                findProbe(
+                    cells,
+                    probe ->
+                        comparison.listReferences().stream()
+                            .anyMatch(reference -> decidesOtherwise(probe, reference))));
+  }
+
+  /**
+   * Describes a probe that decides otherwise when one of {@code cells} is zero than when it is
+   * large.
+   */
+  public Optional<String> findDecisionByNumber(List<Cell> cells, boolean withOwnProbes) {
     Probes probes = new Probes(comparison);
-    List<Cell> numbers =
-        cells.stream()
-            .filter(
-                cell ->
-                    cell.isState()
-                        && cell.element() == null
-                        && Tokens.parseNumber(comparison.getSuspect().getValue(cell)).isPresent())
-            .limit(MAX_CELL_COUNT)
-            .toList();
-    // The actors' own requests come first, because they need no reader lookup.
-    for (Function<Cell, Stream<Probes.BoundProbe>> source :
-        List.<Function<Cell, Stream<Probes.BoundProbe>>>of(
-            cell -> probes.listOwnProbes(cell).stream(), probes::streamProbes)) {
-      for (Cell cell : numbers) {
-        Optional<String> decision =
-            source
-                .apply(cell)
-                .filter(probe -> dependsOnNumber(probe, cell))
-                .map(Decisions::describeDecision)
-                .findFirst();
-        if (decision.isPresent()) {
-          return decision;
-        }
-      }
-    }
-    return findProbe(
-        cells,
-        probe ->
-            comparison.listReferences().stream()
-                .anyMatch(reference -> decidesOtherwise(probe, reference)));
+    Observation suspect = comparison.getSuspect();
+    List<Cell> numbers = cells.stream().filter(probes::isNumber).limit(MAX_CELL_COUNT).toList();
+    // An actor's own request needs no reader lookup. It runs on the seed, where it is no duplicate.
+    List<Function<Cell, Optional<Probes.BoundProbe>>> searches =
+        List.of(
+            cell ->
+                probes.listOwnProbes(cell).stream()
+                    .filter(
+                        probe ->
+                            withOwnProbes
+                                && probes.dependsOnNumber(
+                                    probe,
+                                    Subject.SEED,
+                                    suspect,
+                                    cell,
+                                    Decisions::haveOtherDecisions))
+                    .findFirst(),
+            cell ->
+                new ExampleProbes(comparison)
+                    .findDependentReader(cell, Decisions::haveOtherDecisions),
+            cell ->
+                probes
+                    .streamProbes(
+                        cell, reader -> !new ExampleProbes(comparison).canTest(reader, cell))
+                    .filter(
+                        probe ->
+                            !probe.own()
+                                && probes.dependsOnNumber(
+                                    probe,
+                                    suspect.getSubject(),
+                                    suspect,
+                                    cell,
+                                    Decisions::haveOtherDecisions))
+                    .findFirst());
+    return searches.stream()
+        .flatMap(
+            search ->
+                numbers.stream().flatMap(cell -> search.apply(cell).stream()).findFirst().stream())
+        .findFirst()
+        .map(Decisions::describeDecision);
   }
 
   private Optional<String> findProbe(List<Cell> cells, Predicate<Probes.BoundProbe> condition) {
@@ -101,40 +120,14 @@ public record Decisions(Comparison comparison) {
                     || (mayAccept && haveOtherAcceptance(first, second)));
   }
 
-  /** An actor's own request runs on the seed, where it is no duplicate of itself. */
-  private boolean dependsOnNumber(Probes.BoundProbe probe, Cell cell) {
-    Observation suspect = comparison.getSuspect();
-    BigDecimal largest =
-        suspect
-            .findNumber(cell)
-            .orElseThrow()
-            .abs()
-            .max(comparison.getSeed().findNumber(cell).orElse(BigDecimal.ZERO));
-    List<Experiment> experiments =
-        Stream.of(BigDecimal.ZERO, largest.add(LARGE_STEP))
-            .flatMap(value -> CellEditor.writeCell(suspect, cell, value.toPlainString()).stream())
-            .map(
-                edit ->
-                    Experiment.of(probe.own() ? Subject.SEED : suspect.getSubject())
-                        .withFinalEdits(List.of(edit)))
-            .toList();
-    return experiments.size() == 2
-        && new Probes(comparison)
-            .haveOtherResults(
-                probe,
-                experiments.get(0),
-                experiments.get(1),
-                (first, second) ->
-                    Probes.haveOtherEffects(first, second) || haveOtherAcceptance(first, second));
+  private static boolean haveOtherDecisions(Observation first, Observation second) {
+    return Probes.haveOtherEffects(first, second) || haveOtherAcceptance(first, second);
   }
 
   private static boolean haveOtherAcceptance(Observation first, Observation second) {
     Behavior one = first.getBehavior(0);
     Behavior other = second.getBehavior(0);
-    boolean selectsTarget =
-        first.streamAlternativeWrites(second, 0).findAny().isPresent()
-            && second.streamAlternativeWrites(first, 0).findAny().isPresent();
-    return !selectsTarget
+    return !first.selectsOtherTarget(second, 0)
         && (!one.actions().equals(other.actions())
             || (one.hasOtherScriptResult(other) && !one.answer().isEmpty()))
         && (one.answer().isEmpty()

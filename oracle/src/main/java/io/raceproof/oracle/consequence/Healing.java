@@ -6,11 +6,11 @@ import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,8 +114,7 @@ public record Healing(Comparison comparison) {
                                                       reference.toExperiment(),
                                                       (first, second) ->
                                                           Probes.haveOtherEffects(first, second)
-                                                              || showsCell(
-                                                                  probe, first, second, cell))))
+                                                              || showsCell(first, second, cell))))
                           .map(
                               probe ->
                                   Phrases.describeSite(probe.root().site())
@@ -210,11 +211,12 @@ public record Healing(Comparison comparison) {
                                     .getBehavior(0)
                                     .listOperationKeys()
                                     .equals(expected.getBehavior(0).listOperationKeys())
-                                || actual.isWritten(cell))
+                                || actual.isWritten(cell)
+                                || readsByStaleValue(actual, expected, cell)
+                                || (!probe.own() && hasSurplus(cell)))
                     .filter(
                         actual ->
-                            (actual.getBehavior(0).hasSafeMethod()
-                                    && actual.agreesOn(cell, expected))
+                            restoresCell(actual, expected, cell)
                                 || probes.haveOtherResults(
                                     probe,
                                     getSuspectExperiment(),
@@ -227,9 +229,8 @@ public record Healing(Comparison comparison) {
    * A read-only request that restores the cell may say which path it took, so only stored values in
    * its answer count.
    */
-  private static boolean showsCell(
-      Probes.BoundProbe probe, Observation actual, Observation expected, Cell cell) {
-    if (Messages.hasSafeMethod(probe.root()) && actual.agreesOn(cell, expected)) {
+  private static boolean showsCell(Observation actual, Observation expected, Cell cell) {
+    if (restoresCell(actual, expected, cell)) {
       Set<String> storedWords =
           expected
               .streamCells()
@@ -273,6 +274,69 @@ public record Healing(Comparison comparison) {
                                 .isPresent())
                 .isPresent();
     return forgets.test(comparison.getMaxStaleness()) && !forgets.test(Duration.ZERO);
+  }
+
+  /**
+   * An unmasked run never has a cell with noise in its name, so agreement counts only after a
+   * write.
+   */
+  private static boolean restoresCell(Observation actual, Observation expected, Cell cell) {
+    return actual.getBehavior(0).hasSafeMethod()
+        && actual.agreesOn(cell, expected)
+        && Stream.of(actual, expected)
+            .flatMap(Observation::streamAccesses)
+            .anyMatch(write -> write.isWrite() && !write.access().isUnitIncrement());
+  }
+
+  /**
+   * Whether a value of the cell's key selects what else the reader reads, as a snapshot's offset
+   * does.
+   */
+  private boolean readsByStaleValue(Observation actual, Observation expected, Cell cell) {
+    List<String> actualReads = listReads(actual);
+    List<String> expectedReads = listReads(expected);
+    Observation suspect = comparison.getSuspect();
+    return IntStream.range(0, Math.min(actualReads.size(), expectedReads.size()))
+        .boxed()
+        .flatMap(
+            index -> Tokens.alignTexts(actualReads.get(index), expectedReads.get(index)).stream())
+        .filter(Tokens.Pair::differs)
+        .anyMatch(
+            argument ->
+                suspect
+                    .streamCells()
+                    .anyMatch(
+                        other ->
+                            other.getKey().equals(cell.getKey())
+                                && argument.first().equals(suspect.getValue(other))));
+  }
+
+  private static List<String> listReads(Observation run) {
+    return run.streamAccesses()
+        .filter(read -> read.getType() == AccessType.READ)
+        .map(read -> read.getEvent().operation().request().toUtf8())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Whether the suspect run leaves more rows, members or fields than any serial order, which a
+   * reader may merge or ignore.
+   */
+  private boolean hasSurplus(Cell cell) {
+    ToLongFunction<Observation> size =
+        run ->
+            run.streamCells()
+                .filter(other -> other.getKey().equals(cell.getKey()))
+                .mapToLong(
+                    other ->
+                        other.element() == null
+                            ? 1
+                            : run.findNumber(other).orElseThrow().longValue())
+                .sum();
+    return comparison
+        .streamFullRuns()
+        .allMatch(serial -> size.applyAsLong(comparison.getSuspect()) > size.applyAsLong(serial));
   }
 
   private boolean isDue(@Nullable Duration period) {

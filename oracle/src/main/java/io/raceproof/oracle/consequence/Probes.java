@@ -5,6 +5,7 @@ import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
+import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Messages;
@@ -20,6 +21,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.RunStep;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Probes(Comparison comparison) {
   private static final int MAX_READER_COUNT = 12;
+  private static final BigDecimal LARGE_STEP = BigDecimal.valueOf(1_000_000);
 
   /**
    * A probe for one key.
@@ -137,8 +140,74 @@ public record Probes(Comparison comparison) {
             .orElse(reference.toExperiment());
     return streamProbes(cell)
         .filter(probe -> haveOtherResults(probe, suspect, baseline, Probes::haveOtherAnswers))
-        .map(probe -> probe.root.site())
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                Optional.of(cell)
+                    .filter(number -> isNumber(number) && hasUnboundReader(number))
+                    .flatMap(
+                        number ->
+                            new ExampleProbes(comparison)
+                                .findDependentReader(number, Probes::haveOtherAnswers)))
+        .map(probe -> probe.root.site());
+  }
+
+  /**
+   * Whether a read-only request loses a part of its answer that it has after every serial run, as
+   * when a lookup of one row finds two.
+   */
+  public boolean breaksReader(Cell cell) {
+    return streamProbes(
+            cell,
+            reader -> reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isPresent())
+        .filter(probe -> Messages.hasSafeMethod(probe.root))
+        .anyMatch(
+            probe ->
+                comparison
+                    .streamSerialRuns()
+                    .allMatch(
+                        serial ->
+                            haveOtherResults(
+                                probe,
+                                comparison.getSuspect().toExperiment(),
+                                serial.toExperiment(),
+                                (actual, expected) ->
+                                    !actual
+                                        .getBehavior(0)
+                                        .answer()
+                                        .keySet()
+                                        .containsAll(expected.getBehavior(0).answer().keySet()))));
+  }
+
+  boolean isNumber(Cell cell) {
+    return cell.isState()
+        && cell.element() == null
+        && Tokens.parseNumber(comparison.getSuspect().getValue(cell)).isPresent();
+  }
+
+  /**
+   * Whether {@code difference} holds after {@code subject} between zero and a large value in {@code
+   * cell}, whose key is otherwise as in {@code source}.
+   */
+  boolean dependsOnNumber(
+      BoundProbe probe,
+      Subject subject,
+      Observation source,
+      Cell cell,
+      BiPredicate<Observation, Observation> difference) {
+    BigDecimal largest =
+        source
+            .findNumber(cell)
+            .orElseThrow()
+            .abs()
+            .max(comparison.getSeed().findNumber(cell).orElse(BigDecimal.ZERO));
+    List<Experiment> experiments =
+        Stream.of(BigDecimal.ZERO, largest.add(LARGE_STEP))
+            .flatMap(value -> CellEditor.writeCell(source, cell, value.toPlainString()).stream())
+            .map(edit -> Experiment.of(subject).withFinalEdits(List.of(edit)))
+            .toList();
+    return experiments.size() == 2
+        && haveOtherResults(probe, experiments.get(0), experiments.get(1), difference);
   }
 
   Optional<Observation> runProbe(BoundProbe probe, Experiment base) {

@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.run.RunStep;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +59,19 @@ final class Rebinding {
                                 id ->
                                     Inputs.listIds(actorRoot).stream()
                                         .map(replacement -> Map.of(id, replacement)))));
-    return Stream.concat(Stream.of(byKeys), byRequests.filter(proposal -> !proposal.isEmpty()))
+    // A reader may take its user from a token.
+    Map<String, String> byHeaders =
+        actorRoots.stream()
+            .findFirst()
+            .map(actorRoot -> alignHeaders(root, actorRoot))
+            .orElse(Map.of());
+    Map<String, String> byBoth = new TreeMap<>(byKeys);
+    byBoth.putAll(byHeaders);
+    return Stream.concat(
+            Stream.of(byKeys, byBoth, byHeaders.isEmpty() ? byKeys : byHeaders),
+            byRequests.filter(proposal -> !proposal.isEmpty()))
         .distinct()
-        .limit(MAX_PROPOSAL_COUNT)
+        .limit(MAX_PROPOSAL_COUNT + (byHeaders.isEmpty() ? 0L : 2L))
         .toList();
   }
 
@@ -119,6 +130,16 @@ final class Rebinding {
       }
     }
     substitutions.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+    return substitutions;
+  }
+
+  private static Map<String, String> alignHeaders(Event root, Event actorRoot) {
+    Map<String, String> substitutions = new TreeMap<>();
+    for (HttpHeader header : Inputs.listHeaders(root)) {
+      HttpHeader.findValue(Inputs.listHeaders(actorRoot), header.name())
+          .filter(value -> !value.equals(header.value()))
+          .ifPresent(value -> substitutions.put(header.value(), value));
+    }
     return substitutions;
   }
 

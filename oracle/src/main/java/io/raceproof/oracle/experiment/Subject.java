@@ -9,6 +9,7 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(Subject.Serial.class),
   @JsonSubTypes.Type(Subject.Suspect.class),
+  @JsonSubTypes.Type(Subject.Example.class),
   @JsonSubTypes.Type(Subject.Counterfactual.class)
 })
 public sealed interface Subject {
@@ -18,6 +19,9 @@ public sealed interface Subject {
 
   /** {@code index} numbers a trial's suspect schedules. */
   record Suspect(int index) implements Subject {}
+
+  /** No actor runs, and the stores hold what the reader {@code traceId} read in production. */
+  record Example(long traceId) implements Subject {}
 
   /**
    * As {@code suspect}, but {@code actor} waits before step {@code stepIndex} until the others have

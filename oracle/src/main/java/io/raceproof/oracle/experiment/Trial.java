@@ -3,6 +3,7 @@ package io.raceproof.oracle.experiment;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What all suspect runs of one set of actors are judged against.
@@ -20,6 +21,12 @@ public record Trial(
     Resource contested) {
   public List<Integer> listActors() {
     return serialOrders.stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
+  /** Lists the first and the last full order, which have every two actors in both orders. */
+  public List<List<Integer>> listExtremeOrders() {
+    List<List<Integer>> orders = listFullOrders();
+    return Stream.of(orders.get(0), orders.get(orders.size() - 1)).distinct().toList();
   }
 
   /** Lists the orders in which all actors take part. */

@@ -40,7 +40,11 @@ public record Compensations(Comparison comparison) {
         .forEach(leaf -> effectIds.addAll(Inputs.collectVariableWords(leaf.value())));
     Stream<String> calls =
         OutsideCall.selectAccepted(suspect.getCalls()).stream()
-            .filter(call -> call.index() > firstIndex && isUnexpected(call.step(), violation))
+            .filter(
+                call ->
+                    call.index() > firstIndex
+                        && (isUnexpected(call.step(), violation)
+                            || (call.effect() != null && comparison.isContentionStep(call.step()))))
             .filter(
                 call ->
                     !violation.cells().contains(suspect.getCell(call))

@@ -28,7 +28,14 @@ public record DerivedWrites(Comparison comparison) {
   public Optional<Violation> findViolation() {
     return comparison.streamActors().noneMatch(comparison.getGraph()::hasStaleRead)
         ? Optional.empty()
-        : findCells(this::isMissing).or(() -> findCells(this::isWrongForReader));
+        : findCells(this::isMissing)
+            .or(() -> findCells(this::isWrongForReader))
+            .or(
+                () ->
+                    findCells(
+                        cell ->
+                            comparison.getSuspect().getValue(cell) != null
+                                && new Probes(comparison).breaksReader(cell)));
   }
 
   public Optional<Violation> findDuplicateAllocation() {
@@ -127,7 +134,15 @@ public record DerivedWrites(Comparison comparison) {
   /** All references agree on the value, and a reader shows that the suspect run stored another. */
   private boolean isWrongForReader(Cell cell) {
     Observation reference = comparison.listFullRuns().get(0);
+    // What only the interleaving adds to, such as a count of retries, records its path.
+    boolean countsPath =
+        !reference.isWritten(cell)
+            && comparison.getSuspect().streamWrites(cell).allMatch(StepAccess::isAddition);
     return reference.getValue(cell) != null
+        && !countsPath
+        && comparison
+            .streamActors()
+            .noneMatch(actor -> reference.selectsOtherTarget(comparison.getSuspect(), actor))
         && haveEqualReferences(cell)
         && comparison
             .getSuspect()

@@ -40,10 +40,18 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
     if (refusals.isEmpty() || isLimitedInTime()) {
       return Optional.empty();
     }
-    return findChangedCheck()
+    // A check that no client learns of only skips work, so its harm is not severe by itself.
+    Optional<Violation> changed = findChangedCheck();
+    return changed
+        .filter(unused -> isAnswered() || refusals.stream().anyMatch(Refusal::isDetached))
+        .map(
+            violation ->
+                violation.withConsequence(
+                    "The data that the check protects ends in a state that the check exists to prevent."))
         .or(() -> new SurplusWrites(this).findViolation())
         .or(this::findReplacedWin)
-        .or(this::findExhaustedQuantity);
+        .or(this::findExhaustedQuantity)
+        .or(() -> changed);
   }
 
   /**
@@ -106,12 +114,7 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
     return Optional.of(
             comparison.findEvidence(cell -> deciding.stream().anyMatch(cell::hasSameLocation)))
         .filter(cells -> !cells.isEmpty())
-        .map(
-            cells ->
-                createViolation(
-                    cells,
-                    Phrases.describeEnding(comparison, cells),
-                    "The data that the check protects ends in a state that the check exists to prevent."));
+        .map(cells -> createViolation(cells, Phrases.describeEnding(comparison, cells)));
   }
 
   /** One actor's claim replaces the other's, although both are told that they have won. */
@@ -236,14 +239,18 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
             .limit(MAX_QUANTITY_COUNT)
             .toList()) {
       BigDecimal initial = seed.findNumber(cell).orElseThrow();
-      BigDecimal ample =
+      List<BigDecimal> amounts =
           comparison
               .streamActors()
               .map(
                   actor ->
                       initial.subtract(
                           comparison.getSoloRun(actor).findNumber(cell).orElse(initial)))
-              .reduce(initial, BigDecimal::add);
+              .toList();
+      if (amounts.stream().map(BigDecimal::signum).distinct().count() > 1) {
+        continue;
+      }
+      BigDecimal ample = amounts.stream().reduce(initial, BigDecimal::add);
       Optional<List<StateEdit>> edits =
           CellEditor.writeCell(seed, cell, ample.toPlainString()).map(List::of);
       boolean lost =
@@ -338,16 +345,24 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
         .anyMatch(StoreState.Entry::expiring);
   }
 
+  /** Blames {@code cells} on the read that decides the refusals, if there are any. */
+  List<Edge> listEdges(List<Cell> cells) {
+    return comparison.getGraph().findAntiDependencies(cells, listCheckedCells());
+  }
+
   Violation createViolation(List<Cell> cells, String ending, String consequence) {
-    List<Edge> edges = comparison.getGraph().findAntiDependencies(listCheckedCells());
+    return createViolation(cells, ending).withConsequence(consequence);
+  }
+
+  private Violation createViolation(List<Cell> cells, String ending) {
+    List<Edge> edges = listEdges(listCheckedCells());
     return new Violation(
-            Violation.Kind.DOUBLE_WIN,
-            cells,
-            edges,
-            Phrases.describeStaleRead(edges)
-                + " and passes a check that would have refused it, so "
-                + ending)
-        .withConsequence(consequence);
+        Violation.Kind.DOUBLE_WIN,
+        cells,
+        edges,
+        Phrases.describeStaleRead(edges)
+            + " and passes a check that would have refused it, so "
+            + ending);
   }
 
   List<Cell> listCheckedCells() {

@@ -54,7 +54,7 @@ public record Effects(Comparison comparison) {
                 })
             .reduce((earlier, later) -> later);
     List<Cell> differences = evidence.isEmpty() ? comparison.listDifferences() : cells;
-    List<Edge> edges = comparison.getGraph().findAntiDependencies(cells);
+    List<Edge> edges = new DoubleWins(comparison, Refusal.listEscaped(comparison)).listEdges(cells);
     List<OutsideCall> similar =
         surplus.stream()
             .flatMap(last -> accepted.stream().filter(call -> haveSameRoute(call, last)))
@@ -174,8 +174,13 @@ public record Effects(Comparison comparison) {
    */
   private boolean undoesOwnWork(OutsideCall call) {
     List<OutsideCall> calls = comparison.getSuspect().getCalls();
-    return !Collections.disjoint(
-            call.collectArgumentWords(), comparison.getInputs().collectOwnWords(call.getActor()))
+    return (comparison
+                .getSuspect()
+                .getBehavior(call.getActor())
+                .omitsActionOf(comparison.getSoloBehavior(call.getActor()))
+            && !Collections.disjoint(
+                call.collectArgumentWords(),
+                comparison.getInputs().collectOwnWords(call.getActor())))
         || OutsideCall.selectAccepted(calls).stream()
             .anyMatch(
                 earlier ->

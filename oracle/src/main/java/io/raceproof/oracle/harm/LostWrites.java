@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +84,7 @@ public record LostWrites(Comparison comparison) {
                               .answer()
                               .equals(suspect.getBehavior(victim).answer()));
       if (lost.isEmpty() || deferred || comparison.getAcceptance(victim) != Acceptance.ACCEPTED) {
+
         continue;
       }
       List<Edge> edges = graph.findAntiDependencies(lost);
@@ -185,7 +187,8 @@ public record LostWrites(Comparison comparison) {
               && comparison.getSoloRun(victim).isWrittenBy(any, victim)
               && attempts.stream().anyMatch(StepAccess::isWrite);
       if (dropped
-          && edges.stream().anyMatch(edge -> edge.getActor() == victim && graph.isStale(edge))) {
+          && edges.stream()
+              .anyMatch(edge -> edge.getActor() == victim && graph.isStale(edge.source()))) {
         List<Edge> ordered =
             edges.stream().sorted(Comparator.comparing(edge -> edge.getActor() != victim)).toList();
         return Optional.of(
@@ -215,6 +218,7 @@ public record LostWrites(Comparison comparison) {
                   .streamWrites(cells.get(0))
                   .anyMatch(write -> write.index() == edge.endIndex() && !write.isAddition())
               && suspect.isWrittenBy(cells.get(0), edge.target().getActor())
+              && storesValue(edge.target().getActor(), cells.get(0).getKey())
               && cells.stream()
                   .allMatch(
                       cell ->
@@ -279,7 +283,12 @@ public record LostWrites(Comparison comparison) {
                           serial ->
                               serial.agreesOn(cell, comparison.getSeed())
                                   && serial.isWrittenBy(cell, victim)
-                                  && serial.isWrittenBy(cell, edge.getActor()));
+                                  && serial
+                                      .streamWrites(cell)
+                                      .anyMatch(
+                                          removal ->
+                                              removal.getActor() == edge.getActor()
+                                                  && removal.getType() != AccessType.APPEND));
       List<Cell> evidence =
           replaced && comparison.areAllUnaware()
               ? comparison.findEvidence(orphaned.or(cells::contains))
@@ -311,6 +320,13 @@ public record LostWrites(Comparison comparison) {
         && cells.stream()
             .allMatch(cell -> comparison.getSoloRun(0).agreesOn(cell, comparison.getSoloRun(1)))
         && !Refusal.listEscaped(comparison).isEmpty();
+  }
+
+  /** A removal cannot be discarded by a later one. */
+  private boolean storesValue(int actor, Resource key) {
+    Observation alone = comparison.getSoloRun(actor);
+    return alone.listDifferences(comparison.getSeed()).stream()
+        .anyMatch(cell -> cell.getKey().equals(key) && alone.getValue(cell) != null);
   }
 
   private boolean endsAsWithout(int victim, Cell cell) {

@@ -11,16 +11,21 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +40,18 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
    * alone.
    */
   public static List<Refusal> listEscaped(Comparison comparison) {
+    List<Refusal> refusals = listAll(comparison);
+    boolean anyRefused =
+        comparison
+            .streamActors()
+            .anyMatch(
+                actor ->
+                    comparison.getAcceptance(actor) == Acceptance.REFUSED
+                        && refusals.stream().noneMatch(refusal -> refusal.actor == actor));
+    return !anyRefused && refusals.stream().allMatch(Refusal::isEscaped) ? refusals : List.of();
+  }
+
+  static List<Refusal> listAll(Comparison comparison) {
     List<Refusal> refusals = new ArrayList<>();
     for (List<Integer> order : comparison.getTrial().listFullOrders()) {
       List<Integer> earlier = order.subList(0, order.size() - 1);
@@ -50,14 +67,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
         }
       }
     }
-    boolean anyRefused =
-        comparison
-            .streamActors()
-            .anyMatch(
-                actor ->
-                    comparison.getAcceptance(actor) == Acceptance.REFUSED
-                        && refusals.stream().noneMatch(refusal -> refusal.actor == actor));
-    return !anyRefused && refusals.stream().allMatch(Refusal::isEscaped) ? refusals : List.of();
+    return refusals;
   }
 
   /** Whether the client is told of the refusal. */
@@ -118,34 +128,69 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                         .anyMatch(action -> action.frames().equals(event.site().frames())));
   }
 
-  /** Lists the cells that the earlier actors changed in the keys which the refused actor checks. */
+  /**
+   * Lists the cells that the earlier actors changed in the table or key pattern which decides the
+   * refusal. If none decides it alone, all that the actor reads count.
+   */
   List<Cell> listCheckedCells() {
+    List<Cell> read = listChangedReads();
+    Collection<List<Cell>> groups =
+        read.stream()
+            .collect(
+                Collectors.groupingBy(
+                    cell -> comparison.getLaboratory().getPattern(comparison.findConcreteKey(cell)),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    return groups.stream()
+        .filter(group -> groups.size() > 1 && isAcceptedWithout(group))
+        .findFirst()
+        .orElse(read);
+  }
+
+  private List<Cell> listChangedReads() {
+    Map<Resource, Set<Resource>> readsByKey =
+        serial
+            .streamAccesses(actor)
+            .filter(
+                read ->
+                    read.getType().isRead()
+                        && read.getType() != AccessType.INCREMENT
+                        && read.getType() != AccessType.CLAIM)
+            .collect(
+                Collectors.groupingBy(
+                    read -> serial.maskKey(read.getKey()),
+                    Collectors.mapping(StepAccess::getResource, Collectors.toSet())));
     return before.listDifferences(comparison.getSeed()).stream()
         .filter(Cell::isState)
         .filter(
             cell ->
-                serial
-                    .streamAccesses(actor)
-                    .filter(
-                        read ->
-                            read.getType().isRead()
-                                && read.getType() != AccessType.INCREMENT
-                                && read.getType() != AccessType.CLAIM)
-                    .anyMatch(
-                        read ->
-                            serial.maskKey(read.getKey()).equals(cell.getKey())
-                                ? cell.element() != null
-                                    || read.getResource().overlaps(cell.resource())
-                                : serial
-                                    .streamWrites(cell)
-                                    .flatMap(write -> write.getEvent().accesses().stream())
-                                    .anyMatch(
-                                        write ->
-                                            write.resource().overlaps(read.getResource())
-                                                && selectsKey(
-                                                    read.getKey(),
-                                                    comparison.findConcreteKey(cell)))))
+                readsByKey.getOrDefault(cell.getKey(), Set.of()).stream()
+                        .anyMatch(read -> cell.element() != null || read.overlaps(cell.resource()))
+                    || changesPredicate(cell, readsByKey))
         .toList();
+  }
+
+  /**
+   * Whether a step that writes {@code cell} also changes a predicate of {@code readsByKey} that
+   * selects it.
+   */
+  private boolean changesPredicate(Cell cell, Map<Resource, Set<Resource>> readsByKey) {
+    return serial
+        .streamWrites(cell)
+        .map(StepAccess::index)
+        .distinct()
+        .flatMap(index -> serial.getRun().steps().get(index).event().accesses().stream())
+        .map(Access::resource)
+        .filter(
+            written ->
+                !serial.maskKey(written.withoutField()).equals(cell.getKey())
+                    && readsByKey
+                        .getOrDefault(serial.maskKey(written.withoutField()), Set.of())
+                        .stream()
+                        .anyMatch(written::overlaps))
+        .anyMatch(
+            predicate -> selectsKey(predicate.withoutField(), comparison.findConcreteKey(cell)));
   }
 
   /**
@@ -162,9 +207,10 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
    * its work.
    */
   boolean dependsOn(List<Cell> cells) {
-    if (cells.isEmpty() || cells.containsAll(listCheckedCells())) {
-      return !cells.isEmpty();
-    }
+    return !cells.isEmpty() && (cells.containsAll(listCheckedCells()) || isAcceptedWithout(cells));
+  }
+
+  private boolean isAcceptedWithout(List<Cell> cells) {
     return CellEditor.revertCells(before, comparison.getSeed(), cells)
         .flatMap(
             edits ->
@@ -245,7 +291,8 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
       return false;
     }
     if (!isAnswered()) {
-      return attemptsAll(actual)
+      return comparison.getAcceptance(actor) != Acceptance.REFUSED
+          && attemptsAll(actual)
           && !alone.omitsActionOf(actual)
           && !actual.hasOtherScriptResult(alone);
     }

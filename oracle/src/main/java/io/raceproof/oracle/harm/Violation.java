@@ -42,6 +42,9 @@ public record Violation(
     DOUBLE_WIN(
         Harm.STALE_CHECK,
         "Make the check and the change one atomic step, before anything else is done: a conditional write whose result is tested, a unique constraint, or a lock around both."),
+    ABANDONED_WRITE(
+        Harm.STALE_CHECK,
+        "Put all of the request's writes in one transaction, or do the step that can fail first."),
     STALE_INPUT(
         Harm.STALE_CHECK,
         "Decide by the result of one atomic update, or hold a lock from the read to the write."),

@@ -133,7 +133,12 @@ public record WriteCycles(Comparison comparison) {
   private boolean varyTogether(Cell cell, Cell copy) {
     Set<String> ids = comparison.getInputs().collectIds(cell.resource());
     Set<String> copyIds = comparison.getInputs().collectIds(copy.resource());
-    if (!ids.isEmpty() && ids.equals(copyIds)) {
+    if (!ids.isEmpty()
+        && ids.equals(copyIds)
+        && comparison
+            .getInputs()
+            .collectArguments(cell.resource())
+            .equals(comparison.getInputs().collectArguments(copy.resource()))) {
       return ids.stream()
           .allMatch(id -> comparison.getInputs().collectArgumentNames(id).size() < 2);
     }

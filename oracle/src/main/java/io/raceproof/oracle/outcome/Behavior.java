@@ -27,9 +27,11 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
    *
    * @param table tells apart the writes of one commit; empty in a store whose keys may hold any
    *     word as an id
+   * @param inserts whether it adds a row to that table, since an ORM flushes inserts and updates at
+   *     one site
    * @param detached whether no client waits for it
    */
-  public record Action(List<CodeFrame> frames, String table, boolean detached) {}
+  public record Action(List<CodeFrame> frames, String table, boolean inserts, boolean detached) {}
 
   /** Returns the entry that started the actor, which a branch of a request lacks. */
   public Optional<Event> findRoot() {
@@ -107,6 +109,19 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
                                   && !Tokens.collectWords(other.answer.getOrDefault(name, ""))
                                       .contains(word));
             });
+  }
+
+  /**
+   * Whether it has the operations of {@code masked}, and its answer apart from that one's noise.
+   */
+  public boolean repeats(Behavior masked) {
+    return actions.equals(masked.actions)
+        && listOperationKeys().equals(masked.listOperationKeys())
+        && listAnswerDifferences(masked).stream()
+            .allMatch(
+                name ->
+                    MaskedValues.generalizes(
+                        masked.answer.getOrDefault(name, ""), answer.getOrDefault(name, "")));
   }
 
   public List<String> listOperationKeys() {

@@ -39,7 +39,7 @@ final class MaskedValues {
             });
   }
 
-  private static boolean generalizes(String template, String text) {
+  static boolean generalizes(String template, String text) {
     int noiseIndex = template.indexOf(Tokens.NOISE);
     return noiseIndex >= 0
         && text.regionMatches(0, template, 0, noiseIndex)

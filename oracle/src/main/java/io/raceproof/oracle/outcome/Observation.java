@@ -33,6 +33,9 @@ public final class Observation {
   private final Run run;
   private final Run repetition;
   private final List<StepAccess> accesses;
+  private final Map<Integer, List<StepAccess>> accessesByActor;
+  private final Map<Resource, List<StepAccess>> accessesByMaskedKey;
+  private final Map<Resource, List<StoreState.Entry>> entriesByMaskedKey;
   private final List<OutsideCall> calls;
   private final Map<Cell, String> cells = new LinkedHashMap<>();
   private final Map<Resource, Resource> maskedKeys = new HashMap<>();
@@ -92,6 +95,12 @@ public final class Observation {
     for (int index = 0; index < items.size(); index++) {
       addCells(items.get(index), masked.get(index), settings);
     }
+    accessesByActor = accesses.stream().collect(Collectors.groupingBy(StepAccess::getActor));
+    accessesByMaskedKey =
+        accesses.stream().collect(Collectors.groupingBy(access -> maskKey(access.getKey())));
+    entriesByMaskedKey =
+        run.finalState().entries().stream()
+            .collect(Collectors.groupingBy(entry -> maskKey(entry.key())));
     int itemIndex = run.finalState().entries().size();
     for (OutsideCall call : OutsideCall.selectAccepted(calls)) {
       cellsByCallIndex.put(call.index(), createElementCell(masked.get(itemIndex++), settings));
@@ -217,12 +226,12 @@ public final class Observation {
   }
 
   public Stream<StepAccess> streamAccesses(int actor) {
-    return accesses.stream().filter(access -> access.getActor() == actor);
+    return accessesByActor.getOrDefault(actor, List.of()).stream();
   }
 
   /** Streams the accesses to the key of {@code cell}. */
   public Stream<StepAccess> streamAccesses(Cell cell) {
-    return accesses.stream().filter(access -> maskKey(access.getKey()).equals(cell.getKey()));
+    return accessesByMaskedKey.getOrDefault(cell.getKey(), List.of()).stream();
   }
 
   /** Streams the writes to the key of {@code cell}. */
@@ -244,6 +253,12 @@ public final class Observation {
                         .equals(Set.of(AccessType.READ)));
   }
 
+  /** Whether {@code actor} reads the same alternatives in both runs, and writes another of them. */
+  public boolean selectsOtherTarget(Observation other, int actor) {
+    return streamAlternativeWrites(other, actor).findAny().isPresent()
+        && other.streamAlternativeWrites(this, actor).findAny().isPresent();
+  }
+
   public boolean isWritten(Cell cell) {
     return streamWrites(cell).findAny().isPresent();
   }
@@ -257,8 +272,7 @@ public final class Observation {
    * generated.
    */
   public Stream<StoreState.Entry> streamEntries(Cell cell) {
-    return run.finalState().entries().stream()
-        .filter(entry -> maskKey(entry.key()).equals(cell.getKey()));
+    return entriesByMaskedKey.getOrDefault(cell.getKey(), List.of()).stream();
   }
 
   public Resource maskKey(Resource key) {
@@ -315,10 +329,16 @@ public final class Observation {
             streamAccesses(actor)
                 .filter(StepAccess::isWrite)
                 .map(
-                    write -> createAction(write.getEvent(), findTable(write.getKey(), laboratory))),
+                    write -> {
+                      String table = findTable(write.getKey(), laboratory);
+                      return createAction(
+                          write.getEvent(),
+                          table,
+                          !table.isEmpty() && write.isInsert(laboratory::getPattern));
+                    }),
             calls.stream()
                 .filter(call -> call.getActor() == actor)
-                .map(call -> createAction(call.getEvent(), "")))
+                .map(call -> createAction(call.getEvent(), "", /* inserts= */ false)))
         .collect(Collectors.toSet());
   }
 
@@ -327,8 +347,8 @@ public final class Observation {
     return pattern.endsWith(KeyPattern.inferPattern(key.key())) ? "" : pattern;
   }
 
-  private static Behavior.Action createAction(Event event, String table) {
-    return new Behavior.Action(event.site().frames(), table, event.task().detached());
+  private static Behavior.Action createAction(Event event, String table, boolean inserts) {
+    return new Behavior.Action(event.site().frames(), table, inserts, event.task().detached());
   }
 
   private static List<Item> listItems(Run run, Settings settings) {

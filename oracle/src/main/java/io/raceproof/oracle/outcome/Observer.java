@@ -84,6 +84,9 @@ public final class Observer {
 
   /** Masks only the noise that other runs have shown, which needs no repetition. */
   public Observation observeByTemplates(Subject subject) {
+    if (maskedObservations.containsKey(Experiment.of(subject))) {
+      return observeMasked(subject);
+    }
     Run run = observeRaw(subject).getRun();
     return new Observation(
         subject,
@@ -100,7 +103,7 @@ public final class Observer {
   private Observation maskRun(Experiment experiment, Run run) {
     if (unmaskedCells == null) {
       unmaskedCells = new HashSet<>(getCounterShifts().keySet());
-      for (List<Integer> order : trial.listFullOrders()) {
+      for (List<Integer> order : trial.listExtremeOrders()) {
         unmaskedCells.addAll(findDependentCells(new Subject.Serial(order)));
       }
     }
@@ -167,7 +170,7 @@ public final class Observer {
     Map<Cell, StateEdit> shifts = new LinkedHashMap<>();
     // Several sequences may be fields of one key, so each edit builds on the earlier ones.
     List<StoreState.Entry> entries = new ArrayList<>(trial.seed().entries());
-    for (List<Integer> order : trial.listFullOrders()) {
+    for (List<Integer> order : trial.listExtremeOrders()) {
       Observation serial = observeRaw(new Subject.Serial(order));
       for (Cell counter :
           serial

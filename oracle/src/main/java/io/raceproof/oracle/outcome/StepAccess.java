@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** One access of the step at {@code index} in a run. */
@@ -58,6 +59,19 @@ public record StepAccess(int index, RunStep step, Access access) {
   /** Whether the access keeps what the resource held, so that its order is irrelevant. */
   public boolean isAddition() {
     return getType() == AccessType.INCREMENT || getType() == AccessType.APPEND;
+  }
+
+  /** Whether its step only appends to keys of this kind. An upsert also writes columns. */
+  boolean isInsert(Function<Resource, String> patterns) {
+    return getType() == AccessType.APPEND
+        && getEvent().accesses().stream()
+            .noneMatch(
+                other ->
+                    other.type().isWrite()
+                        && other.type() != AccessType.APPEND
+                        && patterns
+                            .apply(other.resource().withoutField())
+                            .equals(patterns.apply(getKey())));
   }
 
   public boolean overlaps(StepAccess other) {

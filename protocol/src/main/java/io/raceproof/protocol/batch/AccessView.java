@@ -31,6 +31,7 @@ public final class AccessView {
   private AccessSite site = NO_SITE;
   private ValueSummary before = ValueSummary.UNKNOWN;
   private ValueSummary after = ValueSummary.UNKNOWN;
+  private long emitterId;
   private long keyHash;
   private long traceId;
   private long traceStartMicros;
@@ -91,6 +92,15 @@ public final class AccessView {
         before,
         after,
         isIndeterminate());
+  }
+
+  /** Names the emitter of the accesses that are read next, which their encoding omits. */
+  public void setEmitterId(long newEmitterId) {
+    emitterId = newEmitterId;
+  }
+
+  public long getEmitterId() {
+    return emitterId;
   }
 
   public long getKeyHash() {

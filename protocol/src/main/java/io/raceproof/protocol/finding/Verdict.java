@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Verdict {
   String REMEDY_SEPARATOR = ". To decide it: ";
 
+  /** Whether the verdict asserts that the witness does no harm. */
+  default boolean dismissesWitness() {
+    return !(this instanceof Confirmed || this instanceof Inconclusive);
+  }
+
   /** Returns the harm's summary, or the reason and any remedy. */
   default String describeReason() {
     if (this instanceof Confirmed confirmed) {

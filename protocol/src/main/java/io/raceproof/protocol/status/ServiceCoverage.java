@@ -26,7 +26,10 @@ public record ServiceCoverage(String service, int instanceCount, List<Problem> p
     DROPPING(
         "The agent's buffer is full, so it drops events", "check the collectors and the network"),
     AGENT_ERROR(
-        "The agent has paused recording after an error", "see the service's standard error");
+        "The agent has paused recording after an error", "see the service's standard error"),
+    HOOK_DISABLED(
+        "A library's version is not supported, so its operations are not recorded",
+        "`raceproof doctor` names it");
 
     private final String description;
     private final String remedy;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -21,23 +22,30 @@ import org.jspecify.annotations.Nullable;
  * @param missingEvidence empty exactly when the candidate may be replayed
  * @param keptOriginals the words that minimization did not replace, each after its name; null if
  *     the traces are not minimized
+ * @param omissions what the collector left out of {@code traces}; a replay can then confirm the
+ *     witness, but not dismiss it
  */
 public record Candidate(
     Witness witness,
     List<Trace> traces,
     List<MissingEvidence> missingEvidence,
-    @Nullable List<String> keptOriginals) {
+    @Nullable List<String> keptOriginals,
+    List<String> omissions) {
+  /** Release 0.1.0 stored no {@code omissions}. */
+  public Candidate {
+    omissions = Objects.requireNonNullElse(omissions, List.of());
+  }
 
   public Candidate(Witness witness, List<Trace> traces, List<MissingEvidence> missingEvidence) {
-    this(witness, traces, missingEvidence, null);
+    this(witness, traces, missingEvidence, null, List.of());
   }
 
   public Candidate withTraces(List<Trace> replacement) {
-    return new Candidate(witness, replacement, missingEvidence, keptOriginals);
+    return new Candidate(witness, replacement, missingEvidence, keptOriginals, omissions);
   }
 
   public Candidate withKeptOriginals(List<String> originals) {
-    return new Candidate(witness, traces, missingEvidence, originals);
+    return new Candidate(witness, traces, missingEvidence, originals, omissions);
   }
 
   /** Returns a copy with {@code events} of other traces, which form traces without a root entry. */
@@ -88,7 +96,9 @@ public record Candidate(
                         new Trace(
                             trace.traceId(), trace.events().stream().map(replaceBuild).toList()))
                 .toList(),
-            missingEvidence);
+            missingEvidence,
+            null,
+            omissions);
   }
 
   public Optional<Trace> findTrace(long traceId) {

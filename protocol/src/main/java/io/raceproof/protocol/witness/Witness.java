@@ -49,6 +49,20 @@ public record Witness(
         List.of());
   }
 
+  public Witness withEventIds(EventId newFirst, EventId newSecond) {
+    return new Witness(
+        signature,
+        classId,
+        anomaly,
+        keyHash,
+        newFirst,
+        newSecond,
+        relatedTraceIds,
+        startMicros,
+        endMicros,
+        missingEvidence);
+  }
+
   /** Whether the access came too late to meet any other. Such a witness is never complete. */
   public boolean isUnpaired() {
     return first.equals(second) && !missingEvidence.isEmpty();

@@ -20,6 +20,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
+import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,8 +42,11 @@ import java.util.stream.Stream;
 final class ProbeRunner {
   private final RunContext context;
   private final Map<Long, Trace> readerTraces = new LinkedHashMap<>();
-  private final Map<Long, StoreState> readerSeeds = new HashMap<>();
+  private final Map<Long, Example> examples = new HashMap<>();
   private final Set<Origin> origins;
+
+  /** What a reader read in production. */
+  private record Example(Seed seed, StoreState state) {}
 
   ProbeRunner(RunContext context) {
     this.context = context;
@@ -67,37 +71,39 @@ final class ProbeRunner {
    * Learns what a reader's example read in production. It resets the stores, so it must precede the
    * run that the probe continues.
    */
-  void prepareProbe(Probe probe) throws IOException {
-    Trace trace = readerTraces.get(probe.traceId());
-    if (trace != null && !readerSeeds.containsKey(probe.traceId())) {
-      context.stores().deriveSeed(List.of(trace), event -> true).resetStores();
-      readerSeeds.put(probe.traceId(), context.stores().snapshotState());
+  Optional<Seed> findExampleSeed(long traceId) throws IOException {
+    Trace trace = readerTraces.get(traceId);
+    if (trace != null && !examples.containsKey(traceId)) {
+      Seed seed = context.stores().deriveSeed(List.of(trace), event -> true);
+      seed.resetStores();
+      examples.put(traceId, new Example(seed, context.stores().snapshotState()));
     }
+    return Optional.ofNullable(examples.get(traceId)).map(Example::seed);
   }
 
   /**
    * {@code changedKeys} are the keys that the actors write. Code that uses their patterns runs
    * live, and no value of those patterns is added.
    */
-  Run runProbe(Probe probe, Set<Resource> changedKeys, Perturbation perturbation)
+  Run runProbe(Probe probe, Set<Resource> changedKeys, Seed seed, Perturbation perturbation)
       throws IOException {
     Substitution substitution = new Substitution(probe.substitutions());
     Set<String> patterns =
         changedKeys.stream().map(StoreDrivers::getPattern).collect(Collectors.toSet());
-    StoreState example = readerSeeds.get(probe.traceId());
+    Example example = examples.get(probe.traceId());
     if (example != null) {
       StoreState state = context.stores().snapshotState();
       for (StoreState.Entry entry :
-          example.entries().stream().map(substitution::applyTo).toList()) {
+          example.state.entries().stream().map(substitution::applyTo).toList()) {
         if (!patterns.contains(StoreDrivers.getPattern(entry.key()))
             && state.findValue(entry.key()).isEmpty()) {
-          context.stores().replaceEntry(entry);
+          context.stores().addEntry(entry);
         }
       }
     }
     ReplayPlan plan = planProbe(probe, changedKeys);
     return Scheduler.executeSchedule(
-            context.withPlan(plan).withSeed(new PreparedSeed(context.seed(), () -> {})),
+            context.withPlan(plan).withSeed(new PreparedSeed(seed, () -> {})),
             Schedule.ofReference(List.of(0)).withPerturbation(perturbation),
             false)
         .run();

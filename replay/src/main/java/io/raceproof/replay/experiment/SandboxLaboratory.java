@@ -10,6 +10,7 @@ import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.oracle.experiment.TrialRecord;
 import io.raceproof.oracle.outcome.Behavior;
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.CodeFrame;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,8 @@ import org.slf4j.LoggerFactory;
 /** Performs experiments on one plan, each at most once. Not thread-safe. */
 public final class SandboxLaboratory implements Laboratory {
   private static final Logger LOGGER = LoggerFactory.getLogger(SandboxLaboratory.class);
+
+  private static final int MAX_CACHE_RESTART_COUNT = 4;
 
   private final RunContext context;
   private final ReaderSource readerSource;
@@ -62,6 +66,7 @@ public final class SandboxLaboratory implements Laboratory {
   private final List<SuspectRun> suspects = new ArrayList<>();
   private final Set<Resource> changedKeys = new HashSet<>();
   private @Nullable List<String> pathParameters;
+  private int cacheRestartCount;
 
   private record SuspectRun(Schedule schedule, RunResult result) {}
 
@@ -85,10 +90,12 @@ public final class SandboxLaboratory implements Laboratory {
   }
 
   public Subject.Suspect addSuspect(Schedule schedule, RunResult result) {
-    Subject.Suspect subject = new Subject.Suspect(suspects.size());
-    suspects.add(new SuspectRun(schedule, result));
-    addRun(subject, result.run());
-    return subject;
+    SuspectRun suspect = new SuspectRun(schedule, result);
+    if (suspects.isEmpty() || !suspects.get(suspects.size() - 1).equals(suspect)) {
+      addRun(new Subject.Suspect(suspects.size()), result.run());
+      suspects.add(suspect);
+    }
+    return new Subject.Suspect(suspects.size() - 1);
   }
 
   @Override
@@ -97,6 +104,11 @@ public final class SandboxLaboratory implements Laboratory {
     if (run == null) {
       try {
         run = Optional.of(performExperiment(experiment));
+        if (isAnsweredFromMemory(experiment, run.get())
+            && cacheRestartCount++ < MAX_CACHE_RESTART_COUNT) {
+          context.testbed().restartProcessesWithSpares();
+          run = Optional.of(performExperiment(experiment));
+        }
       } catch (SandboxException | LiveSetGrewException | IOException e) {
         // A store may refuse an edit, as when it violates a constraint.
         LOGGER.debug("{} failed: {}", experiment, e.toString());
@@ -182,10 +194,37 @@ public final class SandboxLaboratory implements Laboratory {
     }
   }
 
+  /**
+   * Whether a read-only probe no longer reads an edited key that it read in an earlier experiment.
+   */
+  private boolean isAnsweredFromMemory(Experiment experiment, Run run) {
+    Predicate<Run> readsEdit =
+        each ->
+            each.streamEvents()
+                .flatMap(event -> event.accesses().stream())
+                .anyMatch(
+                    access ->
+                        experiment.finalEdits().stream()
+                            .anyMatch(edit -> edit.key().overlaps(access.resource())));
+    return !experiment.probes().isEmpty()
+        && !readsEdit.test(run)
+        && run.steps().stream()
+            .anyMatch(
+                step ->
+                    step.execution() == RunStep.Execution.INJECTED
+                        && Messages.hasSafeMethod(step.event()))
+        && runs.entrySet().stream()
+            .anyMatch(
+                earlier ->
+                    earlier.getKey().subject().equals(experiment.subject())
+                        && earlier.getKey().probes().equals(experiment.probes())
+                        && earlier.getValue().filter(readsEdit).isPresent());
+  }
+
   private Run performExperiment(Experiment experiment) throws IOException {
     for (Probe probe : experiment.probes()) {
       probes.startProcesses(probe, changedKeys);
-      probes.prepareProbe(probe);
+      var unused = probes.findExampleSeed(probe.traceId());
     }
     Optional<Run> original =
         runs.getOrDefault(Experiment.of(experiment.subject()), Optional.empty());
@@ -216,23 +255,26 @@ public final class SandboxLaboratory implements Laboratory {
           probes.runProbe(
               new Probe(probe.traceId(), substitutions, probe.delay()),
               changedKeys,
+              getSeed(experiment.subject()),
               experiment.perturbation());
     }
     return run;
   }
 
   private Run runSubject(Experiment experiment) throws IOException {
+    Seed initial = getSeed(experiment.subject());
     Seed seed =
         new PreparedSeed(
-            context.seed(),
+            initial,
             () -> {
-              context.seed().resetStores();
+              initial.resetStores();
               applyEdits(experiment.seedEdits(), new Substitution(Map.of()));
               if (experiment.shiftsSequences()) {
                 context.stores().shiftSequences();
               }
             });
-    if (experiment.subject().equals(Subject.SEED)) {
+    if (experiment.subject().equals(Subject.SEED)
+        || experiment.subject() instanceof Subject.Example) {
       seed.resetStores();
       return new Run(List.of(), List.of(), context.stores().snapshotState());
     }
@@ -241,6 +283,14 @@ public final class SandboxLaboratory implements Laboratory {
             createSchedule(experiment.subject()).withPerturbation(experiment.perturbation()),
             false)
         .run();
+  }
+
+  private Seed getSeed(Subject subject) throws IOException {
+    return subject instanceof Subject.Example example
+        ? probes
+            .findExampleSeed(example.traceId())
+            .orElseThrow(() -> new SandboxException("The example has no state of its own", ""))
+        : context.seed();
   }
 
   private Schedule createSchedule(Subject subject) {

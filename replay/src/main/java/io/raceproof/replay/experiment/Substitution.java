@@ -11,15 +11,33 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.stores.api.ValueRewriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Optional;
 
 /** Replaces ids in recorded requests and in stored values. */
-record Substitution(Map<String, String> texts) {
-  /** A broker's frame holds lengths, so it is changed only if its size stays the same. */
+record Substitution(Map<String, String> texts) implements ValueRewriter {
+  @Override
+  public Bytes rewriteValue(String name, Bytes value) {
+    return applyTo(value);
+  }
+
+  @Override
+  public Bytes rewriteName(Bytes name) {
+    return applyTo(name);
+  }
+
+  @Override
+  public void visitSyntax(String text) {}
+
   Event applyTo(Event entry) {
     Operation operation = entry.operation();
+    if (Events.isDelivery(entry)) {
+      return entry.withOperation(
+          StoreDrivers.getBrokerDriver(entry).rewriteOperation(entry, this, this));
+    }
     Bytes replaced =
         Messages.decodeRequest(entry)
             .map(
@@ -39,10 +57,6 @@ record Substitution(Map<String, String> texts) {
                             new HttpBody(
                                 request.body().capture(), applyTo(request.body().content())))
                         .encode())
-            .or(
-                () ->
-                    Optional.of(applyTo(operation.request()))
-                        .filter(frame -> frame.length() == operation.request().length()))
             .orElse(operation.request());
     return entry.withOperation(
         new Operation(

@@ -17,6 +17,14 @@ import java.util.Optional;
 public record FollowUp(
     Event entry, Event predecessor, Event creation, Map<String, String> responseNames) {
   /**
+   * Whether {@code entry} carries no id, and instead repeats the predecessor once all actors have
+   * ended.
+   */
+  public boolean isRepetition() {
+    return responseNames.isEmpty();
+  }
+
+  /**
    * Returns the request that the client sends after {@code answered}, a run's repetition of the
    * predecessor, or nothing if its response lacks an id.
    */

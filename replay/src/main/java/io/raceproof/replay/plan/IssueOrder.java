@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.ValueSummary;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,15 +28,69 @@ record IssueOrder(Recording recording) {
       return orderBranches(
           branches.branch(), firstInBranch ? first : second, firstInBranch ? second : first);
     }
-    boolean ownTraces =
-        Stream.of(first, second)
-            .allMatch(
-                event -> recording.findRoot(event).filter(actors.roots()::contains).isPresent());
-    return ownTraces
-            && !(isAwaited(first) && isAwaited(second))
+    return canHaveIssueOrder(actors, first, second)
             && isIssuedBefore(actors.roots().get(0), actors.roots().get(1))
         ? List.of(0, 1)
         : List.of();
+  }
+
+  /**
+   * Returns the issue orders that clock uncertainty or a chain of messages allows, if the recording
+   * establishes none.
+   */
+  List<List<Integer>> listUncertainOrders(ActorSet actors, Event first, Event second) {
+    if (!canHaveIssueOrder(actors, first, second) || !listActors(actors, first, second).isEmpty()) {
+      return List.of();
+    }
+    List<Event> requests = actors.roots().stream().map(this::findRequest).toList();
+    return Stream.of(List.of(0, 1), List.of(1, 0))
+        .filter(
+            order -> {
+              Event answered = requests.get(order.get(0));
+              Event next = requests.get(order.get(1));
+              return (mayFollowResponse(next, answered)
+                      && !recording.followsByValues(answered, next))
+                  || continuesWorkflow(
+                      actors.roots().get(order.get(1)), actors.roots().get(order.get(0)));
+            })
+        .toList();
+  }
+
+  /**
+   * Whether the request that causes {@code later}, through any number of messages, carries a value
+   * that was issued by the request that causes {@code earlier}.
+   */
+  private boolean continuesWorkflow(Event later, Event earlier) {
+    Event answered = findFirstPublisher(earlier);
+    Event next = findFirstPublisher(later);
+    return Stream.of(answered, next).allMatch(Events::isHttpExchange)
+        && mayFollowResponse(next, answered)
+        && !Collections.disjoint(
+            recording.findIssuedValues(answered).keySet(), HttpFields.parseRequest(next).values());
+  }
+
+  private Event findFirstPublisher(Event root) {
+    List<Event> roots = recording.listPublishers(root);
+    return roots.get(roots.size() - 1);
+  }
+
+  private boolean canHaveIssueOrder(ActorSet actors, Event first, Event second) {
+    return Stream.of(first, second)
+            .allMatch(
+                event -> recording.findRoot(event).filter(actors.roots()::contains).isPresent())
+        && !(isAwaited(first) && isAwaited(second));
+  }
+
+  /** Returns the root entry of the publisher of {@code root}, or else {@code root}. */
+  private Event findRequest(Event root) {
+    return recording.findPublish(root).flatMap(recording::findRoot).orElse(root);
+  }
+
+  private static boolean mayFollowResponse(Event next, Event answered) {
+    return !next.equals(answered)
+        && Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
+        && !Events.isCertainlyBefore(
+            next.position().startMicros(), next, answered.position().endMicros(), answered);
   }
 
   /** Whether the client got its response only after {@code event}. */
@@ -125,14 +180,23 @@ record IssueOrder(Recording recording) {
           && Events.isCertainlyBefore(
               earlier.position().startMicros(), earlier, later.position().startMicros(), later);
     }
-    Event answered = earlierPublish.flatMap(recording::findRoot).orElse(earlier);
-    Event next = laterPublish.flatMap(recording::findRoot).orElse(later);
-    return Stream.of(answered, next).noneMatch(request -> request.operation().response().isEmpty())
-        && answered.position().endMicros() <= next.position().startMicros()
-        && (Events.isCertainlyBefore(
-                answered.position().endMicros(), answered, next.position().startMicros(), next)
-            || earlierPublish.isPresent()
-            || laterPublish.isPresent()
-            || !recording.followsByValues(answered, next));
+    Event answered = findRequest(earlier);
+    Event next = findRequest(later);
+    if (!mayFollowResponse(next, answered)) {
+      return false;
+    }
+    if (answered.position().endMicros() > next.position().startMicros()) {
+      // A client sends its next request within less than the clock error between two machines.
+      boolean publishedInReverse =
+          earlierPublish.isPresent()
+              && laterPublish.isPresent()
+              && Events.BY_START.compare(laterPublish.get(), earlierPublish.get()) < 0;
+      return recording.followsByValues(next, answered) && !publishedInReverse;
+    }
+    return Events.isCertainlyBefore(
+            answered.position().endMicros(), answered, next.position().startMicros(), next)
+        || earlierPublish.isPresent()
+        || laterPublish.isPresent()
+        || !recording.followsByValues(answered, next);
   }
 }

@@ -222,9 +222,18 @@ public final class OutsideOrder {
                         .matcher(plan.contested().key())
                         .results()
                         .map(MatchResult::group)
+                        .filter(id -> !isQueriedBy(read, id))
                         .anyMatch(
                             id -> result.contains(id) && !root.request().toUtf8().contains(id)))
         .isPresent();
+  }
+
+  /** An actor knows an id that it queries, even if its request has the id in another encoding. */
+  private static boolean isQueriedBy(Event read, String id) {
+    return ID_TOKEN
+        .matcher(read.operation().request().toUtf8())
+        .results()
+        .anyMatch(token -> token.group().equals(id));
   }
 
   private boolean isDeliveredBefore(Event first, Event second) {

@@ -3,9 +3,11 @@ package io.raceproof.replay.plan;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
@@ -50,11 +52,47 @@ public final class Planner {
     return findBranches().map(branches -> createPlan(branches.createActors(getRoot(first), false)));
   }
 
+  /** Returns a value that is equal for two witnesses only if their replays are the same. */
+  public ReplayScope describeScope() {
+    List<ReplayPlan> plans = new ArrayList<>(planUncertainIssueOrders());
+    Stream.of(planPair(), planWorkflows(), planPublishers())
+        .flatMap(Optional::stream)
+        .forEach(plans::add);
+    plans.addAll(planFurtherActors());
+    return new ReplayScope(plans.stream().map(ReplayScope.Part::of).toList());
+  }
+
+  /** Plans the pair with each issue order that the recording allows but does not establish. */
+  public List<ReplayPlan> planUncertainIssueOrders() {
+    if (first.position().traceId() == second.position().traceId()) {
+      return List.of();
+    }
+    ActorSet actors = new ActorSet.Traces(listRoots());
+    return new IssueOrder(recording)
+        .listUncertainOrders(actors, first, second).stream()
+            .map(order -> createPlan(actors).withIssueOrder(order))
+            .toList();
+  }
+
   /** Plans the pair with the earlier requests of their workflows, if there are any. */
   public Optional<ReplayPlan> planWorkflows() {
-    return new Workflows(recording, getContested())
+    Workflows workflows = new Workflows(recording, getContested());
+    // Such deliveries may maintain a copy, which diverges if the publishes reverse the writes.
+    boolean mayCopySource =
+        overwritesContestedKey(first)
+            && overwritesContestedKey(second)
+            && workflows.haveConflictingPublishers(getRoot(first), getRoot(second));
+    return workflows
         .findActors(getRoot(first), getRoot(second))
-        .map(this::createPlan);
+        .map(this::createPlan)
+        .or(() -> mayCopySource ? planPublishers() : Optional.empty());
+  }
+
+  private boolean overwritesContestedKey(Event event) {
+    return event.accesses().stream()
+        .anyMatch(
+            access ->
+                access.type() == AccessType.WRITE && access.resource().overlaps(getContested()));
   }
 
   /** Plans the pair with the requests that published their messages, if there are any. */
@@ -81,8 +119,8 @@ public final class Planner {
   }
 
   /**
-   * Plans the pair with each related trace that wrote the contested key while both were running, or
-   * with the parallel branches that overlapped it.
+   * Plans the pair with each related trace that wrote the contested key while both were running,
+   * with an insert that overtook it, or with the parallel branches that overlapped it.
    */
   public List<ReplayPlan> planFurtherActors() {
     if (first.position().traceId() == second.position().traceId()) {
@@ -93,14 +131,16 @@ public final class Planner {
           .toList();
     }
     if (witness.anomaly() == Anomaly.NONE) {
-      return List.of();
+      return new OvertakenInserts(recording, getContested())
+          .findActors(first, second).map(this::createPlan).stream().toList();
     }
     List<Event> roots = listRoots();
+    Set<Site> thirdSites = new HashSet<>();
     return witness.relatedTraceIds().stream()
         .map(recording::getTrace)
         .filter(trace -> writesKeyAfter(trace, roots.get(1).position().startMicros()))
         .flatMap(trace -> trace.findRootEntry().stream())
-        .filter(root -> !roots.contains(root))
+        .filter(root -> !roots.contains(root) && thirdSites.add(root.site()))
         .limit(MAX_THIRD_ACTOR_COUNT)
         .map(third -> createPlan(new ActorSet.Traces(List.of(roots.get(0), roots.get(1), third))))
         .toList();

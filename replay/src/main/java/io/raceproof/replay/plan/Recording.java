@@ -7,11 +7,13 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -76,6 +78,32 @@ public final class Recording {
 
   public Optional<Event> findPublish(Event delivery) {
     return Optional.ofNullable(publishesByDelivery.get(delivery.getId()));
+  }
+
+  /** Lists {@code root}, the root entry of its publisher, and so on. */
+  List<Event> listPublishers(Event root) {
+    List<Event> roots = new ArrayList<>();
+    for (Optional<Event> next = Optional.of(root);
+        next.isPresent() && !roots.contains(next.get());
+        next = findPublish(next.get()).flatMap(this::findRoot)) {
+      roots.add(next.get());
+    }
+    return roots;
+  }
+
+  /**
+   * Returns the values that first appear in the response of the HTTP entry {@code root}, each with
+   * the name of its field.
+   */
+  Map<String, String> findIssuedValues(Event root) {
+    Map<String, String> namesByValue = new HashMap<>();
+    HttpFields.parseResponse(root).forEach((name, value) -> namesByValue.putIfAbsent(value, name));
+    Set<String> allocatedIds =
+        Events.findAllocatedIds(getTrace(root.position().traceId()).events().stream());
+    HttpFields.parseRequest(root).values().stream()
+        .filter(value -> !allocatedIds.contains(value))
+        .forEach(namesByValue::remove);
+    return namesByValue;
   }
 
   /** Returns the deliveries of the messages of {@code publish}, earliest first. */

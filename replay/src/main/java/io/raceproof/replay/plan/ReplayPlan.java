@@ -31,8 +31,46 @@ public record ReplayPlan(
    * has several keys, so any of its table's counts.
    */
   public boolean isContested(String key) {
-    return StoreDrivers.getPattern(new Resource(contested.store(), key, ""))
-        .equals(StoreDrivers.getPattern(contested));
+    return haveSamePattern(contested, key);
+  }
+
+  /**
+   * Whether two actors conflicted in production on a key like {@code key}, which then has a witness
+   * of its own.
+   */
+  public boolean hasRecordedConflict(String key) {
+    return eventsByActor.get(0).stream()
+        .anyMatch(
+            first ->
+                eventsByActor.get(1).stream()
+                    .anyMatch(
+                        second ->
+                            Events.hasAccessPair(
+                                first,
+                                second,
+                                (access, other) ->
+                                    access.resource().overlaps(other.resource())
+                                        && !Commutativity.commute(access.type(), other.type())
+                                        && haveSamePattern(
+                                            access.resource().withoutField(), key))));
+  }
+
+  /** Whether every actor wrote a key like {@code key} in production. */
+  public boolean isWrittenByAll(String key) {
+    return listActors().stream()
+        .allMatch(
+            actor ->
+                eventsByActor.get(actor).stream()
+                    .flatMap(event -> event.accesses().stream())
+                    .anyMatch(
+                        access ->
+                            access.type().isWrite()
+                                && haveSamePattern(access.resource().withoutField(), key)));
+  }
+
+  private static boolean haveSamePattern(Resource resource, String key) {
+    return StoreDrivers.getPattern(new Resource(resource.store(), key, ""))
+        .equals(StoreDrivers.getPattern(resource));
   }
 
   /** Whether some actor first reads the contested key and later writes it. */
@@ -77,6 +115,11 @@ public record ReplayPlan(
                             .filter(entry -> Events.reachesConsumer(publish, entry))
                             .map(Event::site)
                             .toList()));
+  }
+
+  ReplayPlan withIssueOrder(List<Integer> order) {
+    return new ReplayPlan(
+        recording, declarations, contested, actors, eventsByActor, liveSet, argumentNoise, order);
   }
 
   public List<Integer> listActors() {

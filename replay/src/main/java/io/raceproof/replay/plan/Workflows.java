@@ -1,10 +1,9 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,8 @@ record Workflows(Recording recording, Resource contested) {
 
   /** Returns nothing if that adds no request, or if both sides belong to one workflow. */
   Optional<ActorSet> findActors(Event firstRoot, Event secondRoot) {
-    List<Event> first = listPublishers(firstRoot);
-    List<Event> second = listPublishers(secondRoot);
+    List<Event> first = recording.listPublishers(firstRoot);
+    List<Event> second = recording.listPublishers(secondRoot);
     List<Workflow> workflows =
         Stream.of(findClientWorkflow(first, second), findClientWorkflow(second, first))
             .flatMap(Optional::stream)
@@ -48,8 +47,33 @@ record Workflows(Recording recording, Resource contested) {
   Optional<ActorSet> findPublishers(Event firstRoot, Event secondRoot) {
     return createActors(
         Stream.of(firstRoot, secondRoot)
-            .map(root -> new Workflow(listPublishers(root), List.of()))
+            .map(root -> new Workflow(recording.listPublishers(root), List.of()))
             .toList());
+  }
+
+  /**
+   * Whether the publishers of the two deliveries wrote a common resource, in an order that matters.
+   */
+  boolean haveConflictingPublishers(Event firstRoot, Event secondRoot) {
+    return streamPublisherEvents(firstRoot)
+        .anyMatch(
+            first ->
+                streamPublisherEvents(secondRoot)
+                    .anyMatch(
+                        second ->
+                            Events.hasAccessPair(first, second, Workflows::areConflictingWrites)));
+  }
+
+  private Stream<Event> streamPublisherEvents(Event root) {
+    List<Event> roots = recording.listPublishers(root);
+    return streamEvents(roots.subList(1, roots.size())).filter(event -> event.messages().isEmpty());
+  }
+
+  private static boolean areConflictingWrites(Access first, Access second) {
+    return first.type().isWrite()
+        && second.type().isWrite()
+        && first.resource().overlaps(second.resource())
+        && !Commutativity.commute(first.type(), second.type());
   }
 
   private static Optional<ActorSet> createActors(List<Workflow> workflows) {
@@ -61,17 +85,6 @@ record Workflows(Recording recording, Resource contested) {
         new ActorSet.Traces(
             workflows.stream().map(Workflow::getStart).sorted(Events.BY_START).toList(),
             workflows.stream().flatMap(workflow -> workflow.followUps.stream()).toList()));
-  }
-
-  /** Lists {@code root}, the root entry of its publisher, and so on. */
-  private List<Event> listPublishers(Event root) {
-    List<Event> roots = new ArrayList<>();
-    for (Optional<Event> next = Optional.of(root);
-        next.isPresent() && !roots.contains(next.get());
-        next = recording.findPublish(next.get()).flatMap(recording::findRoot)) {
-      roots.add(next.get());
-    }
-    return roots;
   }
 
   private Workflow trimToCheck(List<Event> roots) {
@@ -93,7 +106,7 @@ record Workflows(Recording recording, Resource contested) {
         .streamEvents()
         .filter(this::isCheck)
         .flatMap(check -> recording.findRoot(check).stream())
-        .flatMap(root -> listPublishers(root).stream())
+        .flatMap(root -> recording.listPublishers(root).stream())
         .filter(root -> !roots.contains(root) && !otherRoots.contains(root))
         .sorted(Events.BY_START.reversed())
         .flatMap(predecessor -> findFollowUp(predecessor, roots, otherRoots).stream())
@@ -122,13 +135,7 @@ record Workflows(Recording recording, Resource contested) {
             predecessor)) {
       return Optional.empty();
     }
-    Map<String, String> namesByValue = new HashMap<>();
-    HttpFields.parseResponse(predecessor)
-        .forEach((name, value) -> namesByValue.putIfAbsent(value, name));
-    Set<String> allocatedIds = Events.findAllocatedIds(streamEvents(List.of(predecessor)));
-    HttpFields.parseRequest(predecessor).values().stream()
-        .filter(value -> !allocatedIds.contains(value))
-        .forEach(namesByValue::remove);
+    Map<String, String> namesByValue = recording.findIssuedValues(predecessor);
     Map<String, String> otherFields = HttpFields.parseRequest(otherEntry);
     Map<String, String> responseNames = new TreeMap<>();
     HttpFields.parseRequest(entry)
@@ -153,7 +160,7 @@ record Workflows(Recording recording, Resource contested) {
             write ->
                 recording
                     .findRoot(write)
-                    .filter(root -> listPublishers(root).contains(predecessor))
+                    .filter(root -> recording.listPublishers(root).contains(predecessor))
                     .isPresent())
         .findFirst()
         .filter(creation -> !responseNames.isEmpty())

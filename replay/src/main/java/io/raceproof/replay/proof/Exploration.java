@@ -1,13 +1,16 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.harm.InvariantEvaluator;
+import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exploration {
   private static final int MAX_RUN_COUNT = 160;
+
+  /** Bounds the search for requests with hundreds of operations, such as batch jobs. */
+  private static final int MAX_OPERATION_COUNT = 8_000;
 
   private static final String SETTINGS_REMEDY =
       "give the services in the catalog the settings and credentials that they need";
@@ -109,7 +115,7 @@ final class Exploration {
     for (Optional<Schedule> next = search.takeSchedule();
         next.isPresent();
         next = search.takeSchedule()) {
-      if (runCount == getMaxRunCount()) {
+      if (runCount >= getMaxRunCount() || suspectSteps.size() > MAX_OPERATION_COUNT) {
         addCutoff(runCount);
         break;
       }
@@ -121,11 +127,12 @@ final class Exploration {
       }
     }
     findRejectedRequest().ifPresent(this::addDoubt);
-    if (plan.writesContestedKey() && !attemptsWrite()) {
+    if (plan.writesContestedKey() && !attemptsWrite() && !writesOnRecordedValues()) {
       addDoubt(
           new Verdict.Inconclusive(
               "In the sandbox, neither request writes " + plan.contested().key(), SETTINGS_REMEDY));
     }
+    checkEffectsReached();
     return firstDoubt != null
         ? firstDoubt
         : new Verdict.Refuted("No schedule did harm (" + runCount + " tried)");
@@ -220,6 +227,65 @@ final class Exploration {
             access ->
                 access.type() != AccessType.READ
                     && (!options.recordedBuild || plan.isContested(access.resource().key())));
+  }
+
+  /**
+   * A third request may have supplied the work, so that the actors have none on their common seed.
+   */
+  private boolean writesOnRecordedValues() throws IOException {
+    runOnRecordedValues();
+    return attemptsWrite();
+  }
+
+  private void runOnRecordedValues() throws IOException {
+    for (int actor : options.recordedBuild ? plan.listActors() : List.<Integer>of()) {
+      suspectSteps.addAll(
+          runner
+              .execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor)))
+              .operations());
+    }
+  }
+
+  /**
+   * An actor that never reaches its declared effect, as without a gateway's credential, refutes
+   * nothing.
+   */
+  private void checkEffectsReached() throws IOException {
+    if (firstDoubt != null || !options.recordedBuild || findUnreachedEffect().isEmpty()) {
+      return;
+    }
+    runOnRecordedValues();
+    findUnreachedEffect()
+        .map(
+            call ->
+                new Verdict.Inconclusive(
+                    "In the sandbox, %s %s never makes its recorded call to %s"
+                        .formatted(
+                            call.origin().service(),
+                            call.site().endpoint(),
+                            call.operation().target()),
+                    SETTINGS_REMEDY))
+        .ifPresent(this::addDoubt);
+  }
+
+  private Optional<Event> findUnreachedEffect() {
+    return plan.eventsByActor().stream()
+        .flatMap(List::stream)
+        .filter(
+            call ->
+                call.kind() == EventKind.CALL
+                    && plan.liveSet().contains(call)
+                    && Events.findDependencyKind(call, plan.declarations())
+                        == Dependency.Kind.EFFECT)
+        .filter(
+            call ->
+                Stream.concat(references.streamSteps(), suspectSteps.stream())
+                    .map(RunStep::event)
+                    .noneMatch(
+                        event ->
+                            event.kind() == EventKind.CALL
+                                && event.operation().target().equals(call.operation().target())))
+        .findFirst();
   }
 
   private Optional<Verdict.Inconclusive> findRejectedRequest() {

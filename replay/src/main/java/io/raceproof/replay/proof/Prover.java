@@ -36,6 +36,10 @@ public final class Prover {
   private static final Verdict ORDERED =
       new Verdict.Ordered("A causal chain separates the accesses");
   private static final Verdict COMMUTING = new Verdict.Refuted("The accesses commute");
+  private static final Verdict UNCERTAIN_ISSUE_ORDER =
+      new Verdict.Inconclusive(
+          "The verdict depends on which operation was issued first, which clock uncertainty or a chain of messages leaves open",
+          "wait for a later occurrence");
 
   /** Of the verdicts on a witness's plans, the first in this list counts. */
   private static final List<Class<? extends Verdict>> VERDICT_PRECEDENCE =
@@ -139,7 +143,12 @@ public final class Prover {
                   : verdict;
         }
       }
-      return verdict;
+      return verdict.dismissesWitness()
+              && recordedBuild
+              && planner.planUncertainIssueOrders().stream()
+                  .anyMatch(plan -> !provePlan(candidate, plan, recordedBuild).dismissesWitness())
+          ? UNCERTAIN_ISSUE_ORDER
+          : verdict;
     } catch (SandboxException e) {
       return e.toVerdict();
     }

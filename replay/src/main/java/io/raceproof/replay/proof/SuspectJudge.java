@@ -2,6 +2,7 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
@@ -17,14 +18,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
 final class SuspectJudge {
   private static final int MAX_REJECTION_COUNT = 8;
-  private static final int MAX_FOREIGN_HARM_COUNT = 8;
 
   private final RunContext context;
   private final ReplayPlan plan;
@@ -35,7 +38,9 @@ final class SuspectJudge {
   private final List<ProofChecker.Rejection> rejections = new ArrayList<>();
   private @Nullable TrialJudge trial;
   private Verdict.@Nullable Benign benign;
-  private int foreignHarmCount;
+
+  /** The runs whose harm belongs to another signature. */
+  private final List<TrialJudge.JudgedRun> foreignHarms = new ArrayList<>();
 
   SuspectJudge(
       RunContext context,
@@ -59,6 +64,15 @@ final class SuspectJudge {
   /** A search that found only benign anomalies or invalid proofs refutes nothing. */
   Verdict completeVerdict(Verdict searched) {
     Verdict verdict = searched instanceof Verdict.Refuted && benign != null ? benign : searched;
+    if (verdict instanceof Verdict.Refuted
+        && !foreignHarms.isEmpty()
+        && foreignHarms.get(0).judgment() instanceof Judgment.Harmful foreign) {
+      verdict =
+          new Verdict.Refuted(
+              "The only harm comes from the conflict on "
+                  + foreign.diagnosis().resources().get(0)
+                  + ", which is another finding");
+    }
     if (!(searched instanceof Verdict.Confirmed) && !rejections.isEmpty()) {
       verdict = rejections.get(0).toVerdict();
     }
@@ -78,11 +92,12 @@ final class SuspectJudge {
     if (trial == null) {
       trial = new TrialJudge(context, references, options);
     }
-    if (foreignHarmCount >= MAX_FOREIGN_HARM_COUNT && hasSerialContestedState(suspect)) {
-      doubts.accept(
-          new Verdict.Inconclusive(
-              "Most schedules harm another key, so those that leave the contested key unharmed were not judged",
-              "fix the other race between these endpoints"));
+    if (hasSerialContestedState(suspect)
+        && foreignHarms.stream()
+            .anyMatch(
+                known ->
+                    collectStaleReads(known.result()).containsAll(collectStaleReads(suspect))
+                        && trial.hasSameOutcome(known, schedule, suspect))) {
       return Optional.empty();
     }
     TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
@@ -97,12 +112,38 @@ final class SuspectJudge {
         doubts.accept(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
       }
     } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
-      foreignHarmCount++;
+      foreignHarms.add(first);
     } else if (judgment instanceof Judgment.Harmful harmful
         && rejections.size() < MAX_REJECTION_COUNT) {
       return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the steps whose read of the contested key precedes another actor's write. In a write
+   * skew, runs with one outcome differ in these, and so in their cause.
+   */
+  private Set<String> collectStaleReads(RunResult result) {
+    List<RunStep> steps = result.run().steps();
+    return IntStream.range(0, steps.size())
+        .filter(
+            index ->
+                steps.get(index).event().accesses().stream()
+                    .filter(read -> read.type().isRead() && plan.isContested(read.resource().key()))
+                    .anyMatch(
+                        read ->
+                            steps.stream()
+                                .skip(index)
+                                .filter(
+                                    later -> later.actorIndex() != steps.get(index).actorIndex())
+                                .flatMap(later -> later.event().accesses().stream())
+                                .anyMatch(
+                                    write ->
+                                        write.type().isWrite()
+                                            && write.resource().overlaps(read.resource()))))
+        .mapToObj(index -> steps.get(index).stepKey())
+        .collect(Collectors.toSet());
   }
 
   private boolean hasSerialContestedState(RunResult suspect) {
@@ -145,8 +186,15 @@ final class SuspectJudge {
    * Confirming a check on one key by a harm to another would hide a second bug in the same handler.
    */
   private boolean belongsToAnotherSignature(Judgment.Harmful harmful) {
-    return harmful.diagnosis().resources().stream().noneMatch(plan::isContested)
-        && plan.isCheckThenAct();
+    List<String> keys = harmful.diagnosis().resources();
+    // A stale check names the checked key first, and then the keys that its actor went on to write.
+    List<String> ownKeys =
+        harmful.diagnosis().harm() == Harm.STALE_CHECK && plan.isWrittenByAll(keys.get(0))
+            ? keys.subList(0, 1)
+            : keys;
+    return plan.isCheckThenAct()
+        && ownKeys.stream().noneMatch(plan::isContested)
+        && ownKeys.stream().anyMatch(plan::hasRecordedConflict);
   }
 
   /** A stubbed call that some serial run omits is judged by what its real callee does. */

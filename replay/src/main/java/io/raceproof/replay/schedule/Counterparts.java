@@ -1,20 +1,28 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the recorded event that a step of a run repeats. Immutable. */
 public final class Counterparts {
   private final Map<String, Event> eventsByKey = new HashMap<>();
   private final Map<EventId, String> keysById = new HashMap<>();
+  private final Set<String> boundedRepetitionKeys = new HashSet<>();
 
   public Counterparts(ReplayPlan plan) {
     StepKeys keys = new StepKeys();
@@ -28,10 +36,45 @@ public final class Counterparts {
         }
       }
     }
+    plan.eventsByActor().forEach(this::findBoundedRepetitions);
   }
 
   public Optional<Event> findRecorded(String stepKey) {
     return Optional.ofNullable(eventsByKey.get(stepKey));
+  }
+
+  /**
+   * Whether production repeated the step with {@code stepKey} and went on although its result never
+   * changed. Such a loop iterates over data, and waits for no other actor.
+   */
+  boolean isBoundedRepetition(String stepKey) {
+    return boundedRepetitionKeys.contains(stepKey);
+  }
+
+  private void findBoundedRepetitions(List<Event> actorEvents) {
+    actorEvents.stream()
+        .filter(event -> keysById.containsKey(event.getId()))
+        .collect(
+            Collectors.groupingBy(event -> Map.entry(event.site(), event.operation().request())))
+        .values()
+        .stream()
+        .filter(
+            repeats ->
+                repeats.size() > 1
+                    && repeats.stream().map(Counterparts::getResult).distinct().count() == 1
+                    && repeats.get(0).accesses().stream()
+                        .noneMatch(access -> access.type() == AccessType.FAILED_CLAIM))
+        .flatMap(List::stream)
+        .forEach(event -> boundedRepetitionKeys.add(getStepKey(event)));
+  }
+
+  /** Omits a response's headers, which hold its time. */
+  private static Bytes getResult(Event event) {
+    return Messages.decodeResponse(event)
+        .map(
+            response ->
+                new RecordedResponse(response.status(), List.of(), response.body()).encode())
+        .orElse(event.operation().response());
   }
 
   /**

@@ -57,7 +57,10 @@ final class EntryMoves {
     RunLog log = order.log();
     int actor = log.findActor(followUp.predecessor());
     Move.Readiness readiness =
-        Collections.max(List.of(Move.Readiness.SLEEPING, order.getReadiness(followUp.entry())));
+        Collections.max(
+            List.of(
+                followUp.isRepetition() ? Move.Readiness.DEFERRED : Move.Readiness.SLEEPING,
+                order.getReadiness(followUp.entry())));
     return log.getCompletedSteps().stream()
         .map(RunStep::event)
         .filter(event -> event.getId().equals(followUp.predecessor().getId()))

@@ -12,18 +12,25 @@ import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What one command or call of a run may touch. */
-record Footprint(int actor, String stepKey, List<Access> accesses) {
+/**
+ * What one command or call of a run may touch.
+ *
+ * @param latentAccesses those that its transaction is assumed to make at another step
+ */
+record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> latentAccesses) {
   /** What can change if two operations of different actors swap, in ascending order. */
   enum Dependence {
     NONE,
     /** Two increments return other numbers, and leave the same one. */
     RESULTS,
+    /** A read sees the write only if the store does not isolate transactions as assumed. */
+    VISIBILITY,
     STATE
   }
 
@@ -46,14 +53,18 @@ record Footprint(int actor, String stepKey, List<Access> accesses) {
         .map(
             step ->
                 new Footprint(
-                    step.actorIndex(), step.stepKey(), listAccesses(step.event(), completed)))
+                    step.actorIndex(),
+                    step.stepKey(),
+                    listAccesses(step.event(), completed),
+                    StoreDrivers.findStoreDriver(step.event().operation().protocol())
+                        .map(driver -> driver.listLatentAccesses(step.event(), completed))
+                        .orElse(List.of())))
         .toList();
   }
 
   private static List<Access> listAccesses(Event operation, List<Event> runEvents) {
     List<Access> accesses = new ArrayList<>(operation.accesses());
-    StoreDrivers.findStoreDriver(operation.operation().protocol())
-        .ifPresent(driver -> accesses.addAll(driver.listLatentAccesses(operation, runEvents)));
+
     // The order in which actors take a library's lock decides that of their other operations on it.
     accesses.removeIf(access -> access.resource().isLock() && access.type() != AccessType.CLAIM);
     for (MessageLink message : operation.messages()) {
@@ -67,16 +78,28 @@ record Footprint(int actor, String stepKey, List<Access> accesses) {
   }
 
   Dependence findDependence(Footprint other) {
+    return Collections.max(
+        List.of(
+            findDependence(accesses, other.accesses, Dependence.STATE),
+            findDependence(accesses, other.latentAccesses, Dependence.VISIBILITY),
+            findDependence(latentAccesses, other.accesses, Dependence.VISIBILITY),
+            findDependence(latentAccesses, other.latentAccesses, Dependence.VISIBILITY)));
+  }
+
+  private static Dependence findDependence(
+      List<Access> first, List<Access> second, Dependence readWriteDependence) {
     Dependence dependence = Dependence.NONE;
-    for (Access access : accesses) {
-      for (Access otherAccess : other.accesses) {
+    for (Access access : first) {
+      for (Access otherAccess : second) {
         if (!access.resource().overlaps(otherAccess.resource())) {
           continue;
         }
         if (!Commutativity.commute(access.type(), otherAccess.type())) {
-          return Dependence.STATE;
-        }
-        if (access.type() == AccessType.INCREMENT) {
+          if (access.type() != AccessType.READ && otherAccess.type() != AccessType.READ) {
+            return Dependence.STATE;
+          }
+          dependence = readWriteDependence;
+        } else if (access.type() == AccessType.INCREMENT && dependence == Dependence.NONE) {
           dependence = Dependence.RESULTS;
         }
       }

@@ -40,7 +40,7 @@ final class Interleaving {
   }
 
   /** Two conflicting operations that no third one orders. */
-  record Race(Node earlier, Node later) {}
+  record Race(Node earlier, Node later, Footprint.Dependence dependence) {}
 
   /** The operations with {@code exclusiveStepKeys} all depend on each other. */
   Interleaving(List<Footprint> footprints, int actorCount, Set<String> exclusiveStepKeys) {
@@ -72,11 +72,15 @@ final class Interleaving {
                   && exclusiveStepKeys.contains(earlier.footprint.stepKey())
               ? Footprint.Dependence.STATE
               : footprint.findDependence(earlier.footprint);
+      if (dependence == Footprint.Dependence.VISIBILITY
+          && strictClock.get(earlier.getActor()) <= earlier.position) {
+        races.add(new Race(earlier, operation, dependence));
+      }
       if (dependence != Footprint.Dependence.NONE) {
         advanceClock(strictClock, earlier, earlier.strictClock);
       }
       if (dependence == Footprint.Dependence.STATE) {
-        races.add(new Race(earlier, operation));
+        races.add(new Race(earlier, operation, dependence));
         advanceClock(clock, earlier, earlier.clock);
       }
     }

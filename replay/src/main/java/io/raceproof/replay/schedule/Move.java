@@ -4,6 +4,10 @@ import java.io.IOException;
 
 /** Something that the scheduler can let one actor do next. */
 record Move(int actor, Readiness readiness, Action action) {
+  boolean isHeldBack() {
+    return readiness.compareTo(Readiness.POSSIBLY_ORDERED) >= 0;
+  }
+
   /** In order of preference. */
   enum Readiness {
     READY,
@@ -11,7 +15,7 @@ record Move(int actor, Readiness readiness, Action action) {
     BUSY_WAITING,
     /** A sleep, which ends once its actor has nothing else to do. */
     SLEEPING,
-    /** A command of a parallel branch that runs after the actors. */
+    /** A repeated request, or a command of a parallel branch, that runs after the actors. */
     DEFERRED,
     /** A retry that cannot succeed before another actor moves, or a poll of an empty queue. */
     FUTILE,

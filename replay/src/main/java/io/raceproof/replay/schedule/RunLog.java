@@ -166,6 +166,9 @@ final class RunLog {
    * Whether {@code command} would only repeat its actor's fruitless attempt, as a spin lock does.
    */
   boolean isSpinning(Event command) {
+    if (counterparts.isBoundedRepetition(peekKey(command))) {
+      return false;
+    }
     int actor = findActor(command);
     for (int index = completedSteps.size() - 1; index >= 0; index--) {
       RunStep attempt = completedSteps.get(index);

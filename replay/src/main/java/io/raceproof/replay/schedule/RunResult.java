@@ -25,6 +25,7 @@ public record RunResult(
     List<StoreState> statesAfterSteps,
     Verdict.@Nullable Inconclusive doubt,
     boolean blocked,
+    List<OrderWait> orderWaits,
     boolean feasible) {
   /** Whether this run of two actors is equivalent to a serial order. */
   public boolean isSerialPair() {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the first harmful one needs no minimization. Not thread-safe.
  *
  * <p>Increments never race with each other. Their order distinguishes only schedules with one
- * preemption, so that a counter in every service does not multiply the runs.
+ * preemption, so that a counter in every service does not multiply the runs. The same holds for a
+ * read and a write that a transaction should hide from each other.
  */
 public final class ScheduleSearch {
   /** Keeps production's order within every bound on the search. */
@@ -42,6 +43,7 @@ public final class ScheduleSearch {
   private final Set<String> exclusiveStepKeys = new HashSet<>();
 
   private final Map<LockWait, Interleaving> waits = new HashMap<>();
+  private final Map<Interleaving, List<OrderWait>> orderWaits = new HashMap<>();
   private final Set<Schedule> takenSchedules = new HashSet<>();
   private final Map<Schedule, List<Footprint>> blockedRuns = new HashMap<>();
   private final Deque<Schedule> initialSchedules = new ArrayDeque<>();
@@ -135,6 +137,7 @@ public final class ScheduleSearch {
   public void addResult(Schedule schedule, RunResult result) {
 
     addRun(result);
+    orderWaits.put(explored.get(explored.size() - 1), result.orderWaits());
     if (result.blocked()) {
       blockedRuns.put(schedule, runs.get(runs.size() - 1));
     }
@@ -195,7 +198,7 @@ public final class ScheduleSearch {
   private void reviewReversal(Reversal reversal) {
     List<Footprint> blockedRun =
         blockedRuns.get(OperationOrder.createSchedule(reversal.turns, actorCount));
-    if (!isExplored(reversal.turns, false)) {
+    if (!isExplored(reversal.turns, false) && !breaksOutsideOrder(reversal.turns)) {
       addEarlierPreemptions(reversal, blockedRun != null);
     }
     if (blockedRun != null) {
@@ -207,7 +210,8 @@ public final class ScheduleSearch {
   private @Nullable Reversal peekReversal() {
     while (!reversals.isEmpty()) {
       Reversal next = reversals.element();
-      if (isExplored(next.turns, next.preemptionCount <= 1 && !next.isEarlierPreemption())) {
+      if (isExplored(next.turns, next.preemptionCount <= 1 && !next.isEarlierPreemption())
+          || breaksOutsideOrder(next.turns)) {
         reversals.remove();
       } else if (waits.entrySet().stream()
           .anyMatch(wait -> wait.getKey().blocks(next.turns, wait.getValue()))) {
@@ -217,6 +221,17 @@ public final class ScheduleSearch {
       }
     }
     return null;
+  }
+
+  /**
+   * With more actors, the held-back one may be a bystander of the reversal, which is then still
+   * possible.
+   */
+  private boolean breaksOutsideOrder(List<Integer> turns) {
+    return actorCount == 2
+        && orderWaits.entrySet().stream()
+            .anyMatch(
+                run -> run.getValue().stream().anyMatch(wait -> wait.blocks(turns, run.getKey())));
   }
 
   private boolean isExplored(List<Integer> turns, boolean strict) {
@@ -251,17 +266,14 @@ public final class ScheduleSearch {
 
   private void addReversal(Interleaving source, Interleaving.Race race, Interleaving.Node delayed) {
     List<Integer> turns = source.listReversedTurns(delayed, race.later());
+    int preemptionCount = source.countPreemptions(turns);
+    if (race.dependence() == Footprint.Dependence.VISIBILITY && preemptionCount > 1) {
+      return;
+    }
     boolean contested =
         race.later().footprint().accesses().stream()
             .anyMatch(access -> plan.isContested(access.resource().key()));
     reversals.add(
-        new Reversal(
-            source,
-            race,
-            delayed,
-            turns,
-            source.countPreemptions(turns),
-            contested,
-            reversalCount++));
+        new Reversal(source, race, delayed, turns, preemptionCount, contested, reversalCount++));
   }
 }

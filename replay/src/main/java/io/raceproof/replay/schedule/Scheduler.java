@@ -8,7 +8,6 @@ import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.OperationQuery;
-import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
@@ -121,6 +120,7 @@ public final class Scheduler {
       List<StoreState> states = new ArrayList<>();
       Set<Integer> idleActors = new HashSet<>();
       boolean blocked = false;
+      List<OrderWait> orderWaits = new ArrayList<>();
       for (int moveCount = 0; ; moveCount++) {
         List<Move> moves = finder.listMoves();
         Optional<Move> move = selectMove(moves, schedule, log::countOperations);
@@ -141,7 +141,13 @@ public final class Scheduler {
               "add what the requests wait for to the catalog");
         }
         finder.addSelection(move.get(), moves);
+        List<Integer> operationCounts =
+            context.plan().listActors().stream().map(log::countOperations).toList();
+        int performedCount = log.countOperations(move.get().actor());
         move.get().action().perform();
+        if (log.countOperations(move.get().actor()) > performedCount) {
+          orderWaits.addAll(listOrderWaits(moves, move.get(), operationCounts));
+        }
         finder.collectEvents();
         if (captureStates) {
           states.addAll(
@@ -161,7 +167,8 @@ public final class Scheduler {
               .filter(
                   read ->
                       context.recordedBuild()
-                          || !isNewKey(context.plan(), read.resource().withoutField(), steps))
+                          || !new IntroducedState(context.plan(), schedule.mode(), steps)
+                              .explainsRead(read))
               .sorted(Comparator.comparing(read -> !read.placeholders().isEmpty()))
               .toList();
       log.setUnknownReads(reads);
@@ -176,6 +183,7 @@ public final class Scheduler {
           states,
           doubt,
           blocked,
+          orderWaits,
           finder.isFeasible());
     } finally {
       context.testbed().endRun();
@@ -183,20 +191,24 @@ public final class Scheduler {
   }
 
   /**
-   * Whether {@code key} is one that a fix introduced, such as a lock, and the run gets on without a
-   * value in it.
+   * Lists the actors that the outside order holds back while the operation {@code selected} is
+   * released.
    */
-  private static boolean isNewKey(ReplayPlan plan, Resource key, List<RunStep> steps) {
-    return plan.recording()
-            .streamEvents()
-            .flatMap(event -> event.accesses().stream())
-            .noneMatch(access -> access.resource().overlaps(key))
-        && steps.stream()
-            .flatMap(step -> step.event().accesses().stream())
-            .filter(access -> access.type().isWrite())
-            .anyMatch(
-                write ->
-                    write.resource().overlaps(key) || plan.isContested(write.resource().key()));
+  static List<OrderWait> listOrderWaits(
+      List<Move> moves, Move selected, List<Integer> operationCounts) {
+    return selected.isHeldBack() || selected.actor() == RunStep.SHARED_ACTOR
+        ? List.of()
+        : moves.stream()
+            .map(Move::actor)
+            .distinct()
+            .filter(
+                actor ->
+                    actor != RunStep.SHARED_ACTOR
+                        && moves.stream()
+                            .filter(move -> move.actor() == actor)
+                            .allMatch(Move::isHeldBack))
+            .map(actor -> new OrderWait(actor, operationCounts))
+            .toList();
   }
 
   private static Verdict.Inconclusive createDoubt(UnknownRead read, List<RunStep> steps) {

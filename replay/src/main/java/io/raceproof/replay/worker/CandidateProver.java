@@ -44,7 +44,12 @@ record CandidateProver(
         query = query.fallback();
       }
       if (query == null) {
-        return verdict;
+        return verdict.dismissesWitness() && !candidate.omissions().isEmpty()
+            ? new Verdict.Inconclusive(
+                "No harm was found, but the replay lacked "
+                    + String.join(" and ", candidate.omissions()),
+                "wait for a later occurrence")
+            : verdict;
       }
     }
   }

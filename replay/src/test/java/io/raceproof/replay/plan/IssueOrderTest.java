@@ -2,6 +2,7 @@ package io.raceproof.replay.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
@@ -37,6 +38,61 @@ class IssueOrderTest {
     Event write = trace.addAccess(150, AccessType.WRITE, "order", 2).getLastEvent();
 
     assertThat(listActors(read, write)).isEqualTo(absent ? List.of(1, 0) : List.of());
+  }
+
+  /** The first request responds at 200, and the two clocks differ by at most 10 microseconds. */
+  @ParameterizedTest
+  @CsvSource({
+    "230, 9, true, 0",
+    "205, 9, true, 0",
+    "195, 5, true, 0",
+    "195, 9, false, 1",
+    "180, 5, false, 0"
+  })
+  void keepsAnIssueOrderThatClockErrorHides(
+      long nextStartMicros, long readValue, boolean ordered, int uncertainCount) {
+    trace
+        .addAccess(150, AccessType.WRITE, "state", 5)
+        .addForkedAccess(900, AccessType.WRITE, "state", VALUE);
+    TraceBuilder next =
+        new TraceBuilder(2, nextStartMicros, 400)
+            .addAccess(300, AccessType.READ, "state", readValue)
+            .addAccess(350, AccessType.WRITE, "state", 6);
+    Planner planner =
+        new Planner(TraceBuilder.createCandidate(next, trace), Declarations.NONE, service -> true);
+
+    assertThat(planner.planPair().orElseThrow().issueOrder())
+        .isEqualTo(ordered ? List.of(0, 1) : List.of());
+    assertThat(planner.planUncertainIssueOrders()).hasSize(uncertainCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"71, true", "72, false"})
+  void allowsIssueOrderAcrossTwoMessagesOnlyForTheReturnedId(long cancelledId, boolean possible) {
+    trace
+        .setExchange("/orders", "{\"id\":71}")
+        .addAccess(150, AccessType.APPEND, "created", 1)
+        .setMessage(1);
+    TraceBuilder stock =
+        new TraceBuilder(2, 210, 500)
+            .setMessage(1)
+            .addAccess(490, AccessType.APPEND, "reserved", 1)
+            .setMessage(2);
+    TraceBuilder payment =
+        new TraceBuilder(3, 600, 700).setMessage(2).addAccess(750, AccessType.WRITE, "payment", 1);
+    TraceBuilder cancel =
+        new TraceBuilder(4, 300, 400)
+            .setExchange("/orders/" + cancelledId + "/cancel", "ok")
+            .addAccess(350, AccessType.READ, "payment", 0);
+    Planner planner =
+        new Planner(
+            TraceBuilder.createCandidate(cancel, payment, stock, trace),
+            Declarations.NONE,
+            service -> true);
+
+    assertThat(planner.planPair().orElseThrow().issueOrder()).isEmpty();
+    assertThat(planner.planUncertainIssueOrders().stream().map(ReplayPlan::issueOrder).toList())
+        .isEqualTo(possible ? List.of(List.of(1, 0)) : List.of());
   }
 
   private List<Integer> listActors(Event forked, Event other) {

@@ -29,6 +29,21 @@ class OutsideOrderTest {
   }
 
   @Test
+  void leavesReadThatEchoesItsOwnArgumentUnordered() {
+    TraceBuilder holder =
+        new TraceBuilder(1, 150, 200).addAccess(160, AccessType.WRITE, "orders:4711", 3);
+    TraceBuilder waiter =
+        new TraceBuilder(2, 100, 400)
+            .addAccess(300, AccessType.READ, "customer:4711", 4711)
+            .addAccess(320, AccessType.WRITE, "orders:4711", 3);
+
+    assertThat(
+            new OutsideOrder(TraceBuilder.planPair(holder, waiter, Declarations.NONE))
+                .rulesOutHarm())
+        .isFalse();
+  }
+
+  @Test
   void ordersRequestThatStartsAfterTheResponse() {
     ReplayPlan plan =
         TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 300, 8), Declarations.NONE);

@@ -94,7 +94,7 @@ public final class TraceBuilder {
         new Operation(
             Protocol.REDIS,
             "redis://127.0.0.1:6379/0",
-            RedisCommand.of(type.name()).toBytes(),
+            RedisCommand.of(type.name(), key).toBytes(),
             type.isWrite() ? Bytes.EMPTY : Bytes.ofUtf8(":" + summary.number() + "\r\n"),
             Completion.REPLIED);
     return addEvent(

@@ -94,6 +94,29 @@ class WorkflowsTest {
             joined ? Optional.of(List.of(List.of(1L, 3L), List.of(2L, 4L))) : Optional.empty());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "WRITE, WRITE, true",
+    "INCREMENT, WRITE, false",
+    "READ, WRITE, false",
+    "WRITE, CLAIM, false"
+  })
+  void joinsOverwritingDeliveriesToPublishersWithConflictingWrites(
+      AccessType sourceType, AccessType copyType, boolean joined) {
+    TraceBuilder[] traces = new TraceBuilder[4];
+    for (int id = 1; id <= 2; id++) {
+      traces[id - 1] =
+          startTrace(id + 2L).setMessage(id).addAccess(100L * id + 210, copyType, "copy", id);
+      traces[id + 1] =
+          startTrace(id)
+              .addAccess(100L * id + 10, sourceType, "source", id)
+              .addAccess(100L * id + 20, AccessType.APPEND, "queue", id)
+              .setMessage(id);
+    }
+
+    assertThat(planWorkflows(traces).isPresent()).isEqualTo(joined);
+  }
+
   @Test
   void keepsTwoDeliveriesOfOnePublisherAsActors() {
     assertThat(

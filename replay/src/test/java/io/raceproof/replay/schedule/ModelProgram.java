@@ -35,7 +35,9 @@ record ModelProgram(List<List<Instruction>> actors) {
     /** Reads the key, and skips the next instruction if it is 0. */
     BRANCH(AccessType.READ),
     /** Sets the key if it is 0, and otherwise skips the next instruction. */
-    CLAIM(AccessType.CLAIM);
+    CLAIM(AccessType.CLAIM),
+    /** A read that the outside order puts after the first two instructions of the first actor. */
+    RECEIVE(AccessType.READ);
 
     final AccessType type;
 
@@ -76,7 +78,10 @@ record ModelProgram(List<List<Instruction>> actors) {
       Machine machine = new Machine(this);
       prefix.forEach(machine::executeInstruction);
       List<Integer> enabled =
-          IntStream.range(0, actors.size()).filter(machine::isEnabled).boxed().toList();
+          IntStream.range(0, actors.size())
+              .filter(actor -> machine.isEnabled(actor) && !machine.isHeldBack(actor))
+              .boxed()
+              .toList();
       enabled.forEach(
           actor -> prefixes.push(Stream.concat(prefix.stream(), Stream.of(actor)).toList()));
       if (enabled.isEmpty()) {
@@ -91,20 +96,29 @@ record ModelProgram(List<List<Instruction>> actors) {
     List<RunStep> steps = new ArrayList<>();
     int[] counts = new int[actors.size()];
     boolean blocked = false;
+    List<OrderWait> orderWaits = new ArrayList<>();
     while (true) {
       List<Move> moves =
           schedule.actorOrder().stream()
               .filter(machine::isEnabled)
-              .map(actor -> new Move(actor, Move.Readiness.READY, () -> {}))
+              .map(
+                  actor ->
+                      new Move(
+                          actor,
+                          machine.isHeldBack(actor) ? Move.Readiness.ORDERED : Move.Readiness.READY,
+                          () -> {}))
               .toList();
       blocked |= schedule.actorOrder().stream().filter(machine::isRunning).count() > moves.size();
       Optional<Move> move = Scheduler.selectMove(moves, schedule, actor -> counts[actor]);
       if (move.isEmpty()) {
         Run run = new Run(schedule.actorOrder(), steps, new StoreState(List.of()));
         return new Execution(
-            new RunResult(run, steps, List.of(), null, blocked, true), machine.getOutcome());
+            new RunResult(run, steps, List.of(), null, blocked, orderWaits, true),
+            machine.getOutcome());
       }
       int actor = move.get().actor();
+      orderWaits.addAll(
+          Scheduler.listOrderWaits(moves, move.get(), IntStream.of(counts).boxed().toList()));
       counts[actor]++;
       String stepKey = actor + "#" + machine.positions[actor];
       Access access = machine.executeInstruction(actor);
@@ -129,6 +143,12 @@ record ModelProgram(List<List<Instruction>> actors) {
       positions = new int[actors.size()];
     }
 
+    boolean isHeldBack(int actor) {
+      return actor > 0
+          && positions[0] < 2
+          && actors.get(actor).get(positions[actor]).opcode == Opcode.RECEIVE;
+    }
+
     boolean isRunning(int actor) {
       return positions[actor] < actors.get(actor).size();
     }
@@ -149,7 +169,7 @@ record ModelProgram(List<List<Instruction>> actors) {
       values.put(
           instruction.key,
           switch (opcode) {
-            case READ, BRANCH -> before;
+            case READ, BRANCH, RECEIVE -> before;
             case WRITE -> registers[actor] * 7 + actor + 2;
             case DELETE -> 0L;
             case ADD, DRAW -> before + 1;

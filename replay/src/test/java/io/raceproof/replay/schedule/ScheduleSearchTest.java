@@ -126,7 +126,11 @@ class ScheduleSearchTest {
       long seed, int actorCount, int maxLength, boolean withMonitor) {
     SplittableRandom random = new SplittableRandom(seed);
     List<ModelProgram.Opcode> opcodes =
-        List.copyOf(EnumSet.complementOf(EnumSet.of(ModelProgram.Opcode.DRAW)));
+        List.copyOf(
+            EnumSet.complementOf(
+                withMonitor || actorCount > 2
+                    ? EnumSet.of(ModelProgram.Opcode.DRAW, ModelProgram.Opcode.RECEIVE)
+                    : EnumSet.of(ModelProgram.Opcode.DRAW)));
     Supplier<ModelProgram.Instruction> instructions =
         () ->
             new ModelProgram.Instruction(

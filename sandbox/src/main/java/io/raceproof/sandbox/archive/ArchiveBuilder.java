@@ -52,6 +52,8 @@ final class ArchiveBuilder {
         .results()
         .map(match -> match.group(1))
         .filter(entry -> !entry.contains("io/raceproof/"))
+        // It also crashes when it rereads, for an agent, a class that the dump generated.
+        .filter(entry -> !entry.contains("[SPECIES_RESOLVE]"))
         .forEach(entries::add);
     List<URL> classPath = new ArrayList<>();
     for (Path jar : list.build().listClassPath()) {

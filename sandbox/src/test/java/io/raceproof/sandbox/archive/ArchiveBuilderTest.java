@@ -39,6 +39,21 @@ class ArchiveBuilderTest {
         .containsExactly("java/lang/Object", "a/Main", "b/Plain");
   }
 
+  @Test
+  void omitsGeneratedMethodHandleClasses() throws IOException {
+    String form = "@lambda-form-invoker [LF_RESOLVE] java.lang.invoke.Invokers$Holder invoker L3_L";
+    String species =
+        "@lambda-form-invoker [SPECIES_RESOLVE] java.lang.invoke.BoundMethodHandle$Species_LI";
+    ArchiveBuilder.mergeClassList(
+        directory,
+        new ClassList(
+            "service",
+            Build.of("java", "agent.jar", directory.toString(), "service.jar"),
+            form + "\n" + species + "\n"));
+
+    assertThat(Files.readAllLines(directory.resolve("classes.txt"))).containsExactly(form);
+  }
+
   private void writeJar(String name, String attribute, String... classNames) throws IOException {
     byte[] manifest = ("Manifest-Version: 1.0\n" + attribute + "\n").getBytes(UTF_8);
     try (var jar =

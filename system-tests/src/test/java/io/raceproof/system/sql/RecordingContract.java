@@ -2,22 +2,48 @@ package io.raceproof.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.agent.hook.jdbc.JdbcRecorder;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
+import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the JDBC hook records, and that the application sees no difference, on every driver. */
 abstract class RecordingContract extends SqlFixture {
   RecordingContract(String product) {
     super(product);
+  }
+
+  @Test
+  void editsRowsAfterTheServerChangesItsIdentity() throws IOException {
+    String renamed =
+        new SqlIdentity(identity.dialect(), "promoted", identity.database()).toString();
+    Event read = recordRequest(production, "SELECT * FROM stock WHERE id = 7").get(0);
+    sandboxStores
+        .deriveSeed(List.of(new Trace(read.position().traceId(), List.of(read))), event -> true)
+        .resetStores();
+    assertThat(sandboxStores.snapshotState().entries()).hasSize(1);
+
+    ((PrivateStore) sandboxStores.getServer(read.operation()))
+        .deleteEntry(new Resource(renamed, "stock:id=7", ""));
+
+    assertThat(sandboxStores.snapshotState().entries()).isEmpty();
   }
 
   @Test
@@ -50,15 +76,93 @@ abstract class RecordingContract extends SqlFixture {
                   .hasToString("[(id=7, quantity=4), (id=8, quantity=9)]");
               assertThat(describeAccesses(command))
                   .containsExactlyElementsOf(
-                      appendOnMysql(
-                          List.of(
-                              "READ stock:sku=A",
-                              "READ stock:sku=B",
-                              "READ stock:id=7",
-                              "READ stock:id=8"),
+                      List.of(
+                          "READ stock:sku=A",
+                          "READ stock:sku=B",
+                          "READ stock:id=7",
+                          "READ stock:id=8",
                           "READ stock:sku=a",
                           "READ stock:sku=b"));
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO customers VALUES (6, 'kept', 'opensesame', true, now(), 'gold')",
+        "INSERT INTO customers VALUES (6, 'kept', NULL, true, now(), 'gold'), (7, concat('a', 'b'), lower('opensesame'), true, now(), 'gold')",
+        "INSERT INTO customers SELECT 6, 'kept', 'opensesame', true, now(), 'gold' FROM stock WHERE sku = 'A'"
+      })
+  void positionalValueIsRedactedLikeANamedOne(String insert) {
+    String token =
+        SqlRequest.fromBytes(
+                recordRequest(
+                        production, "UPDATE customers SET password = 'opensesame' WHERE id = 0")
+                    .get(0)
+                    .operation()
+                    .request())
+            .statements()
+            .get(0)
+            .getValue(0)
+            .text();
+    assertThat(recordRequest(production, insert).get(0).operation().request().toUtf8())
+        .contains("kept", token)
+        .doesNotContain("opensesame");
+  }
+
+  @Test
+  void insertWithoutAModelIsRedacted() {
+    String rows =
+        String.join(
+            ", ", Collections.nCopies(4000, "(5, 'kept', 'opensesame', true, now(), 'gold')"));
+    assertThat(
+            recordRequest(
+                    production,
+                    "INSERT INTO customers (id, email, password, premium, joined_at, tier) VALUES "
+                        + rows)
+                .get(0)
+                .operation()
+                .request()
+                .toUtf8())
+        .contains("kept")
+        .doesNotContain("opensesame");
+  }
+
+  @Test
+  void textInATableOutsideTheCatalogIsRedacted() {
+    assertThat(
+            recordRequest(
+                    production,
+                    "CREATE TEMPORARY TABLE staged (id INT, password TEXT)",
+                    "INSERT INTO staged VALUES (4711, 'opensesame')",
+                    "DROP TABLE staged")
+                .toString())
+        .contains("4711")
+        .doesNotContain("opensesame");
+  }
+
+  @Test
+  void routineArgumentIsRedactedByItsParameterName() throws SQLException, IOException {
+    execute(
+        production,
+        "CREATE PROCEDURE register(p_plan TEXT, p_password TEXT) "
+            + (product.equals("postgresql") ? "LANGUAGE sql AS 'SELECT 1'" : "SET @unused = 1"));
+    JdbcRecorder.readCatalog(productionUrl);
+    assertThat(recordRequest(production, "CALL register('kept', 'opensesame')").toString())
+        .contains("kept")
+        .doesNotContain("opensesame");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT tier, concat(password, '!') AS c FROM customers",
+        "SELECT tier, password AS c FROM customers UNION SELECT sku, sku FROM stock"
+      })
+  void computedResultIsRedactedByItsSourceColumn(String query) {
+    assertThat(recordRequest(production, query).get(0).operation().response().toUtf8())
+        .contains("gold")
+        .doesNotContain("hunter22");
   }
 
   @Test
@@ -143,8 +247,7 @@ abstract class RecordingContract extends SqlFixture {
     Event insert = recordRequest(production, "INSERT INTO rates (country) VALUES ('DE')").get(0);
     assertThat(describeAccesses(insert))
         .containsExactlyElementsOf(
-            appendOnMysql(
-                List.of("FAILED_CLAIM rates:country=DE"), "FAILED_CLAIM rates:country=de"));
+            List.of("FAILED_CLAIM rates:country=DE", "FAILED_CLAIM rates:country=de"));
     assertThat(SqlResult.decodeAll(insert.operation().response()))
         .containsExactly(SqlResult.ofError(SqlResult.UNIQUE_VIOLATION));
   }
@@ -167,11 +270,5 @@ abstract class RecordingContract extends SqlFixture {
   void unparsedStatementIsCountedWithoutItsValues() {
     recordRequest(production, "SELECT abs(-12345)");
     assertThat(recorder.getUnwatched()).containsExactly("unparsed SQL: SELECT abs(-?)");
-  }
-
-  private List<String> appendOnMysql(List<String> accesses, String... foldedAccesses) {
-    return product.equals("postgresql")
-        ? accesses
-        : Stream.concat(accesses.stream(), Stream.of(foldedAccesses)).toList();
   }
 }

@@ -4,16 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.gate.GateConnection;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.JdbcValues;
+import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.server.SqlDriver;
 import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +35,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 abstract class SeedingContract extends RecordingContract {
   SeedingContract(String product) {
     super(product);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE regions SET code = 3 - code WHERE id < 3",
+        "UPDATE regions SET name = 'NULL' WHERE name IS NULL",
+        "UPDATE regions SET name = 'A' WHERE id = 1",
+        "UPDATE regions SET name = 'a1', code = 0 WHERE id = 10",
+        "DELETE FROM regions WHERE id = 4",
+        "TRUNCATE TABLE regions"
+      })
+  void resetUndoesEveryChangeToASnapshotTable(String change) throws IOException, SQLException {
+    execute(
+        sandbox,
+        "CREATE TABLE regions (id INT PRIMARY KEY, name VARCHAR(8), code INT)",
+        "INSERT INTO regions VALUES (99, NULL, 0)");
+    try {
+      for (int id = 1; id <= 20; id++) {
+        execute(sandbox, "INSERT INTO regions VALUES (" + id + ", 'a', " + id + ")");
+      }
+      Seed seed = deriveSeed(recordRequest(production, "SELECT * FROM stock WHERE id = 7"));
+      seed.resetStores();
+      var expected = describeResults(recordRequest(sandbox, "SELECT * FROM regions"));
+      execute(sandbox, change);
+      assertThat(describeResults(recordRequest(sandbox, "SELECT * FROM regions")))
+          .isNotEqualTo(expected);
+
+      seed.resetStores();
+
+      assertThat(describeResults(recordRequest(sandbox, "SELECT * FROM regions")))
+          .isEqualTo(expected);
+    } finally {
+      execute(sandbox, "DROP TABLE regions");
+    }
   }
 
   @ParameterizedTest
@@ -47,6 +91,17 @@ abstract class SeedingContract extends RecordingContract {
         "SELECT count(*) FROM orders WHERE customer_id = 5; SELECT * FROM orders WHERE customer_id = 5 ORDER BY id LIMIT 1",
         "SELECT amount FROM orders WHERE customer_id = 5; SELECT id FROM orders WHERE customer_id = 5 AND status = 'open'",
         "SELECT avg(quantity) FROM stock",
+        "UPDATE orders SET status = 'void' WHERE customer_id = 5 AND amount = 20 AND status = 'open'; UPDATE orders SET status = 'void' WHERE customer_id = 5 AND amount = 10.50 AND status = 'open'",
+        "SELECT count(password) FROM customers",
+        "SELECT coalesce(max(quantity), 0) + 1 AS n FROM stock",
+        "SELECT coalesce(max(quantity), 0) + 1 AS n FROM stock WHERE sku = 'Z'; SELECT count(*) + 1 AS n FROM stock WHERE sku = 'Z'",
+        "SELECT sum(CASE WHEN status = 'open' THEN 1 ELSE 0 END) AS n FROM orders WHERE customer_id = 5",
+        "SELECT count(DISTINCT status) FROM orders WHERE customer_id = 5",
+        "SELECT count(*) FROM customers WHERE extract(YEAR FROM joined_at) = 2027; INSERT INTO customers VALUES (6, 'bob@shop', NULL, true, '2027-03-04 05:06:07', 'gold')",
+        "SELECT count(*) FROM customers WHERE email LIKE 'ann%'; INSERT INTO customers VALUES (6, 'anna@shop', NULL, true, '2027-03-04 05:06:07', 'gold')",
+        "SELECT s.quantity - count(o.id) AS n FROM stock s LEFT JOIN orders o ON o.customer_id = 5 WHERE s.id = 7 GROUP BY s.quantity",
+        "SELECT quantity - (SELECT count(*) FROM orders WHERE customer_id = 5) AS n FROM stock WHERE id = 7; SELECT * FROM stock WHERE id = 7",
+        "SELECT c.id, a.amount, b.amount FROM customers c LEFT JOIN orders a ON a.customer_id = c.id AND a.status = 'open' LEFT JOIN orders b ON b.customer_id = c.id AND b.status = 'void' WHERE c.id = 5 ORDER BY a.amount",
         "SELECT quantity FROM stock WHERE id = 7; SELECT count(*), avg(quantity) FROM stock",
         "SELECT id FROM customers WHERE email = 'ANN@shop'; SELECT * FROM customers WHERE email = 'ann@shop'",
         "SELECT count(*) FROM stock WHERE sku = 'a'; SELECT count(id) FROM stock WHERE sku = 'A'",
@@ -154,6 +209,110 @@ abstract class SeedingContract extends RecordingContract {
         .hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 0", "AND c.premium, 1", "AND c.id = o.id, 1"})
+  void joinWithAnUnfilteredParentShowsAllChildRows(String parentFilter, int expectedUnknownCount)
+      throws IOException {
+    Seed seed =
+        deriveSeed(
+            recordRequest(
+                production,
+                "SELECT o.id, c.tier FROM orders o JOIN customers c ON c.id = o.customer_id WHERE o.status = 'open' "
+                    + parentFilter));
+
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT id FROM orders WHERE status = 'open'")))
+        .hasSize(expectedUnknownCount);
+    assertThat(seed.findUnknownReads(recordRequest(sandbox, "SELECT tier FROM customers")))
+        .hasSize(1);
+  }
+
+  @Test
+  void conditionalSumInMysqlSyntaxIsReproduced() throws IOException {
+    Assumptions.assumeFalse(product.equals("postgresql"));
+    everyResetReproducesTheRecordedResults(
+        "SELECT sum(IF(status = 'open', amount, 0)) AS n FROM orders WHERE customer_id = 5");
+  }
+
+  @Test
+  void outerJoinShowsAllChildRowsOfItsParent() throws IOException {
+    Seed seed =
+        deriveSeed(
+            recordRequest(
+                production,
+                "SELECT c.id, o.id FROM customers c LEFT JOIN orders o ON o.customer_id = c.id WHERE c.email = 'ann@shop'"));
+
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT id FROM orders WHERE customer_id = 5")))
+        .isEmpty();
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(sandbox, "SELECT id FROM orders WHERE customer_id = 6")))
+        .hasSize(1);
+    assertThat(
+            seed.findUnknownReads(
+                recordRequest(
+                    sandbox,
+                    "INSERT INTO customers VALUES (6, 'bob@shop', NULL, true, now(), 'gold')",
+                    "SELECT id FROM orders WHERE customer_id = 6")))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) > 0 FROM orders WHERE customer_id = 5 AND amount = 1 | 0
+          SELECT count(*) > 3 FROM orders WHERE customer_id = 5 | 1
+          SELECT customer_id FROM orders WHERE customer_id = 5 GROUP BY customer_id HAVING count(*) > 3 | 1
+          SELECT id FROM customers c WHERE id = 5 AND 4 > (SELECT count(*) FROM orders o WHERE o.customer_id = c.id) | 1
+          """)
+  void limitOnAHiddenCountIsUnknownAfterAnInsert(String query, int expectedUnknownCount)
+      throws IOException {
+    String insert = "INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'open')";
+    Seed seed = deriveSeed(recordRequest(production, query, insert));
+
+    assertThat(seed.findUnknownReads(recordRequest(sandbox, query, insert, query)))
+        .hasSize(expectedUnknownCount);
+  }
+
+  @Test
+  void cellsAreEqualInTextAndBinaryTransfer() throws SQLException {
+    Assumptions.assumeTrue(product.equals("postgresql"));
+    Set<List<String>> rows = new HashSet<>();
+    try (PreparedStatement query =
+        production.prepareStatement(
+            "SELECT ARRAY['a', 'b c', '', 'null', NULL, 'd\"e'], ARRAY[1, 2], 0.3::real, 1e10::float8, TIME '09:30:00.25', DATE '2027-01-02'")) {
+      for (int executionIndex = 0; executionIndex < 8; executionIndex++) {
+        for (ResultSet result = query.executeQuery(); result.next(); ) {
+          rows.add(
+              JdbcValues.readRow(result, result.getMetaData()).stream()
+                  .map(SqlValue::toKeyText)
+                  .toList());
+        }
+      }
+    }
+
+    assertThat(rows).hasSize(1);
+  }
+
+  @Test
+  void addedEntryYieldsToARowWithTheSameUniqueKey() throws IOException {
+    deriveSeed(recordRequest(production, "SELECT * FROM stock"));
+    StoreState example = sandboxStores.snapshotState();
+    recordRequest(sandbox, "DELETE FROM stock", "INSERT INTO stock VALUES (1, 'A', 0, 0)");
+
+    for (StoreState.Entry entry : example.entries()) {
+      sandboxStores.addEntry(entry);
+    }
+
+    assertThat(describeResults(recordRequest(sandbox, "SELECT id FROM stock ORDER BY id")))
+        .containsExactly("(id=1), (id=8)");
+  }
+
   @Test
   void listOfRecordedAndGeneratedKeysIsKnown() throws IOException {
     Seed seed =
@@ -240,6 +399,20 @@ abstract class SeedingContract extends RecordingContract {
   }
 
   @Test
+  void antiJoinConflictsWithAnInsertIntoItsOuterTable() throws IOException {
+    String[] statements = {
+      "SELECT c.tier FROM customers c LEFT JOIN orders o ON o.customer_id = c.id AND o.status = 'new' WHERE c.id = 5 AND o.id IS NULL",
+      "INSERT INTO orders (customer_id, amount, status) VALUES (5, 1, 'new')"
+    };
+    Seed seed = deriveSeed(recordRequest(production, statements));
+
+    List<Event> run = seed.resolveAccesses(recordRequest(sandbox, statements));
+
+    assertThat(describeAccesses(run.get(0))).contains("READ orders:customer_id=5");
+    assertThat(describeAccesses(run.get(1))).contains("APPEND orders:customer_id=5");
+  }
+
+  @Test
   void tokenThatOthersPassedOnIsSeededOnce() throws Exception {
     List<Event> recorded = new ArrayList<>();
     for (int token : List.of(11, 13)) {
@@ -265,7 +438,11 @@ abstract class SeedingContract extends RecordingContract {
     Assumptions.assumeFalse(product.equals("postgresql"));
     List<Event> recorded = recordRequest(production, "SELECT id FROM stock WHERE id = 7");
     Seed seed = deriveSeed(recorded);
-    recorder.setSandbox(sandboxStores.getServer(recorded.get(0).operation())::executeOperation);
+    PrivateServer server = sandboxStores.getServer(recorded.get(0).operation());
+    recorder.setSandbox(
+        pending ->
+            GateConnection.decodeOperation(
+                GateConnection.encodeOperation(server.executeOperation(pending))));
     String query = "SELECT now(6) FROM stock";
     List<List<String>> times = new ArrayList<>();
     for (int shiftSeconds : List.of(0, 0, 1)) {
@@ -331,5 +508,17 @@ abstract class SeedingContract extends RecordingContract {
 
   private static List<String> describeResults(List<Event> commands) {
     return commands.stream().map(new SqlDriver()::describeResult).toList();
+  }
+
+  @Test
+  void resetsADatabaseThatOnlyARunUses() throws IOException {
+    Seed seed = sandboxStores.deriveSeed(List.of(), event -> true);
+    seed.resetStores();
+    recordRequest(sandbox, "INSERT INTO notes VALUES (1, 'x')");
+    assertThat(sandboxStores.snapshotState().entries()).hasSize(1);
+
+    seed.resetStores();
+    recordRequest(sandbox, "SELECT * FROM notes");
+    assertThat(sandboxStores.snapshotState().entries()).isEmpty();
   }
 }

@@ -70,6 +70,7 @@ public abstract class SqlFixture {
     sandboxStores = createStores(directory);
     productionUrl = LocalServers.startDatabase(productionStores, product);
     production = JdbcRecorder.openConnection(productionUrl);
+    JdbcRecorder.readCatalog(productionUrl);
     sandbox = JdbcRecorder.openConnection(LocalServers.startDatabase(sandboxStores, product));
   }
 

@@ -1,13 +1,17 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlKeys;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +49,7 @@ final class ConstraintMonitor {
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
   private volatile Callable<Connection> connector;
   private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
+  private volatile SchemaNames names = SchemaNames.UNKNOWN;
   private volatile long backoffMillis;
   private volatile boolean used;
   private int idleIntervalCount;
@@ -133,6 +138,16 @@ final class ConstraintMonitor {
     return constraints;
   }
 
+  /** As {@link #awaitConstraints}, for the names of a schema that may have no monitor. */
+  static SchemaNames awaitNames(SqlIdentity identity, String schemaName) {
+    ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
+    if (monitor == null) {
+      return SchemaNames.UNKNOWN;
+    }
+    var unused = monitor.awaitConstraints();
+    return monitor.names;
+  }
+
   /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
   void requestRefresh() {
     if (refreshRequested.compareAndSet(false, true)) {
@@ -163,11 +178,12 @@ final class ConstraintMonitor {
             this::refreshPeriodically, REFRESH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private void readConstraints() {
+  void readConstraints() {
     try (Activation ignored = Tracer.suppress();
         Connection connection = connector.call()) {
       connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
       SqlEndpoint.of(schema.identity).refreshTarget(connection);
+      names = readNames(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
     } catch (Exception | Error failure) {
       constraints = SchemaConstraints.UNKNOWN;
@@ -179,6 +195,25 @@ final class ConstraintMonitor {
       if (backoffMillis < REFRESH_INTERVAL.toMillis()) {
         requestRefresh();
       }
+    }
+  }
+
+  private SchemaNames readNames(Connection connection) {
+    try {
+      return SchemaNames.readNames(
+          connection,
+          schema.identity.dialect(),
+          schema.name.isEmpty() ? schema.identity.database() : schema.name,
+          name ->
+              SqlKeys.isIdentifier(name.toLowerCase(Locale.ROOT))
+                  || AgentRuntime.getProcessRedactor().mayRedactField(name));
+    } catch (SQLException refusal) {
+      SqlCommand.countUnwatched(
+          "column names of database "
+              + schema.identity.database()
+              + ": SQLSTATE "
+              + refusal.getSQLState());
+      return SchemaNames.UNKNOWN;
     }
   }
 

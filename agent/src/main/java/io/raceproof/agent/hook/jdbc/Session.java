@@ -214,7 +214,7 @@ final class Session {
 
   private WrittenTables noteWrites(List<SqlStatement> statements) {
     if (connector == null) {
-      return WrittenTables.NONE;
+      return createTables(Map.of());
     }
     Map<String, ConstraintMonitor> monitors = new HashMap<>();
     for (SqlStatement statement : statements) {
@@ -236,11 +236,20 @@ final class Session {
             monitor.requestRefresh();
           }
         });
-    return new WrittenTables(monitors);
+    return createTables(monitors);
+  }
+
+  private WrittenTables createTables(Map<String, ConstraintMonitor> monitors) {
+    SqlIdentity database = identity;
+    String defaultSchema = server.schema();
+    return new WrittenTables(
+        monitors,
+        schema ->
+            ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema));
   }
 
   private SqlCommand createCommand(Kind kind) {
-    return createCommand(kind, WrittenTables.NONE);
+    return createCommand(kind, createTables(Map.of()));
   }
 
   private SqlCommand createCommand(Kind kind, WrittenTables tables) {

@@ -175,7 +175,7 @@ final class SqlCommand {
     if (reply != null) {
       try (Activation ignored = Tracer.suppress();
           Statement statement = source.getConnection().createStatement()) {
-        statement.execute("SET timestamp = " + reply.response().toUtf8());
+        statement.execute(reply.request().toUtf8());
       } catch (SQLException connectionUnusable) {
         // The service's own statement reports the failure.
       }

@@ -32,13 +32,13 @@ record SqlContent(
 
   @Override
   public EventContent createContent(Redactor redactor) {
-    SqlRedaction redaction = new SqlRedaction(redactor);
+    SqlRedaction redaction = new SqlRedaction(redactor, header.tables.catalog());
     List<Execution> redacted = new ArrayList<>(executions.size());
     List<SqlStatement> statements = new ArrayList<>(executions.size());
     List<SqlResult> results = new ArrayList<>(executions.size());
     for (Execution original : executions) {
       Execution execution = redaction.redactExecution(original);
-      redacted.add(execution);
+      redacted.add(header.tables.nameInsertedColumns(execution));
       statements.add(execution.statement());
       results.add(execution.result());
     }

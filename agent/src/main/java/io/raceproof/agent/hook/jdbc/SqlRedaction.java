@@ -8,8 +8,10 @@ import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,9 +24,14 @@ final class SqlRedaction {
   private static final Pattern COMPARISON_END =
       Pattern.compile("(?i)(?:=|like|\\bin\\b)[\\s\\w(?|]*$");
 
-  private final Redactor redactor;
+  /** A text whose name the catalog does not give may be a secret. */
+  private static final String SECRET_NAME = "secret";
 
-  SqlRedaction(Redactor redactor) {
+  private final Redactor redactor;
+  private final Function<String, SchemaNames> catalog;
+
+  SqlRedaction(Redactor redactor, Function<String, SchemaNames> catalog) {
+    this.catalog = catalog;
     this.redactor = redactor;
   }
 
@@ -32,7 +39,10 @@ final class SqlRedaction {
     SqlStatement statement = redactStatement(execution.statement(), execution.model());
     SqlResult result = execution.result();
     List<List<SqlValue>> rows = new ArrayList<>(result.rows());
-    rows.replaceAll(row -> redactRow(row, result.columns(), execution.model()));
+    if (!rows.isEmpty()) {
+      List<OutputName> names = listOutputNames(execution);
+      rows.replaceAll(row -> redactRow(row, names));
+    }
     return new Execution(
         statement,
         execution.model(),
@@ -44,13 +54,22 @@ final class SqlRedaction {
     String[] columns = model.listSlotColumns(statement.values().size());
     List<SqlValue> values = new ArrayList<>(columns.length);
     String template = statement.template();
+    String[] positionalNames = listPositionalNames(template, model, columns);
     Matcher boundary = CLAUSE_BOUNDARY.matcher(template);
     int slotOffset = 0;
     int clauseStart = 0;
     int clauseEnd = 0;
     for (int index = 0; index < columns.length; index++) {
       slotOffset = Math.max(slotOffset, template.indexOf('?', index == 0 ? 0 : slotOffset + 1));
-      if (columns[index].isEmpty() && statement.getValue(index).type() == SqlValue.Type.TEXT) {
+      boolean text = statement.getValue(index).type() == SqlValue.Type.TEXT;
+      // A number inside an expression, such as a hash's cost, is no value of the column.
+      if (columns[index].startsWith("#") || text || model.kind() == StatementModel.Kind.UNPARSED) {
+        columns[index] =
+            text && positionalNames[index].equals(PositionalNames.UNKNOWN_NAME)
+                ? SECRET_NAME
+                : positionalNames[index];
+      }
+      if (columns[index].isEmpty() && text) {
         while (clauseEnd <= slotOffset && clauseEnd < template.length()) {
           clauseStart = clauseEnd;
           clauseEnd = boundary.find() ? boundary.start() : template.length();
@@ -67,21 +86,56 @@ final class SqlRedaction {
     return new SqlStatement(statement.template(), values);
   }
 
-  private List<SqlValue> redactRow(List<SqlValue> row, List<String> labels, StatementModel model) {
+  private String[] listPositionalNames(String template, StatementModel model, String[] columns) {
+    String[] names = columns.clone();
+    if (model.kind().isInsert() || model.kind() == StatementModel.Kind.UNPARSED) {
+      Arrays.setAll(names, index -> columns[index].startsWith("#") ? "" : columns[index]);
+      if (Arrays.asList(names).contains("")) {
+        PositionalNames.resolveSlots(template, names, catalog);
+      }
+    }
+    return names;
+  }
+
+  private List<OutputName> listOutputNames(Execution execution) {
+    List<String> labels = execution.result().columns();
+    List<StatementModel.Output> outputs = execution.model().outputs();
+    List<String> mentioned = null;
+    List<OutputName> names = new ArrayList<>(labels.size());
+    for (int index = 0; index < labels.size(); index++) {
+      String name = labels.get(index);
+      String textName = "";
+      if (!redactor.isSensitiveField(name)) {
+        if (outputs.size() == labels.size() && outputs.get(index).columns().size() == 1) {
+          name = outputs.get(index).columns().get(0).name();
+        } else {
+          mentioned =
+              mentioned != null
+                  ? mentioned
+                  : PositionalNames.listOutputNames(
+                      execution.statement().template(), redactor::isSensitiveField);
+          textName = mentioned.size() == labels.size() ? mentioned.get(index) : "";
+        }
+      }
+      names.add(new OutputName(name, textName.isEmpty() ? name : textName));
+    }
+    return names;
+  }
+
+  private List<SqlValue> redactRow(List<SqlValue> row, List<OutputName> names) {
     List<SqlValue> values = new ArrayList<>(row.size());
     for (int index = 0; index < row.size(); index++) {
-      boolean resolved =
-          model.outputs().size() == row.size() && model.outputs().get(index).columns().size() == 1;
-      String label = labels.get(index);
+      SqlValue value = row.get(index);
+      OutputName name = names.get(index);
       values.add(
           redactValue(
-              resolved && !redactor.isSensitiveField(label)
-                  ? model.outputs().get(index).columns().get(0).name()
-                  : label,
-              row.get(index)));
+              value.type() == SqlValue.Type.TEXT ? name.forText : name.forOtherTypes, value));
     }
     return values;
   }
+
+  /** {@code lower(last_name)} holds personal data, and {@code count(last_name)} does not. */
+  private record OutputName(String forOtherTypes, String forText) {}
 
   /**
    * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any column that

@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.memory.MemoryAccount;
+import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlResult;
@@ -20,6 +21,7 @@ final class Transaction {
   private final Map<Object, Integer> writeCountsBySavepoint = new HashMap<>();
 
   private final MemoryAccount account = new MemoryAccount();
+  private long writtenBytes;
   private boolean incomplete;
 
   /** Notes a write that {@link #getWrites} lacks. */
@@ -52,7 +54,16 @@ final class Transaction {
     }
     if (writes.size() >= MAX_STATEMENT_COUNT) {
       SqlCommand.countUnwatched("write beyond a transaction's first " + MAX_STATEMENT_COUNT);
-    } else if (account.tryReserveBytes(SqlContent.estimateBytes(execution))) {
+      return;
+    }
+    long sizeBytes = SqlContent.estimateBytes(execution);
+    writtenBytes += sizeBytes;
+    if (writtenBytes > EventBuffer.MAX_EVENT_BYTES) {
+      // The commit's event could not be sent, and building it would exceed the budget.
+      writes.clear();
+      account.releaseAllBytes();
+      markIncomplete();
+    } else if (account.tryReserveBytes(sizeBytes)) {
       writes.add(execution);
     } else {
       markIncomplete();

@@ -1,14 +1,31 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.TableScan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The tables that one command writes. An empty name stands for any table of its schema. */
-record WrittenTables(Map<String, ConstraintMonitor> monitorsByTable) {
-  static final WrittenTables NONE = new WrittenTables(Map.of());
+/**
+ * The tables that one command writes. An empty name stands for any table of its schema.
+ *
+ * @param catalog returns the names of a schema, or of the default one for an empty string
+ */
+record WrittenTables(
+    Map<String, ConstraintMonitor> monitorsByTable, Function<String, SchemaNames> catalog) {
+
+  /** Gives an INSERT without a column list the names of its table's identifiers. */
+  Execution nameInsertedColumns(Execution execution) {
+    if (!execution.model().hasPositionalCells()) {
+      return execution;
+    }
+    TableScan target = execution.model().getTarget();
+    return execution.withColumnNames(
+        catalog.apply(target.schema()).columnsByTable().getOrDefault(target.table(), Map.of()));
+  }
 
   /** Returns the schema's digest and these tables' constraints; null if there are no tables. */
   @Nullable SchemaConstraints awaitConstraints() {

@@ -3,12 +3,14 @@ package io.raceproof.agent.hook.kafka;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
+import io.raceproof.agent.weave.Advice.Arguments;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.RandomAccess;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerAdvice {
   static final String CONSUMER = "org.apache.kafka.clients.consumer.KafkaConsumer";
   static final String CONSTRUCTOR = "<init>(Lorg/apache/kafka/clients/consumer/ConsumerConfig;";
+
+  /** Before kafka-clients 2.8, this constructor may do the work itself. */
+  static final String MAP_CONSTRUCTOR =
+      "<init>(Ljava/util/Map;Lorg/apache/kafka/common/serialization/";
+
   static final String POLL = "poll(Ljava/time/Duration;)";
   static final String LEGACY_POLL = "poll(J)";
   private static final String RECORDS = "org.apache.kafka.clients.consumer.ConsumerRecords";
@@ -30,9 +37,13 @@ final class ConsumerAdvice {
 
   private ConsumerAdvice() {}
 
-  @After(type = CONSUMER, method = CONSTRUCTOR)
-  static void addConsumer(@This Object consumer, @Argument(0) ConsumerConfig config) {
-    ConsumerState.addConsumer(consumer, config.getString(ConsumerConfig.GROUP_ID_CONFIG));
+  @After(
+      type = CONSUMER,
+      method = {CONSTRUCTOR, MAP_CONSTRUCTOR})
+  static void addConsumer(@This Object consumer, @Argument(0) Object settings) {
+    Map<?, ?> values =
+        settings instanceof ConsumerConfig config ? config.values() : (Map<?, ?>) settings;
+    ConsumerState.addConsumer(consumer, (String) values.get(ConsumerConfig.GROUP_ID_CONFIG));
   }
 
   /** In replay mode, the result comes from the sandbox. */
@@ -59,22 +70,16 @@ final class ConsumerAdvice {
     ConsumerState.getState(consumer).endPoll(records);
   }
 
-  @After(type = FETCH, method = "parseRecord(Lorg/apache/kafka/clients/", optional = true)
-  static void addFetched(@Return ConsumerRecord<?, ?> record, @Argument(4) Object serialized) {
-    ConsumerState state = ConsumerState.findLatest();
-    if (state != null) {
-      state.addFetched(record, Records.copyFetched(record, serialized));
-    }
-  }
-
-  /** The signature before kafka-clients 3.6. */
+  /** The serialized record is the last argument in every version. */
   @After(
       type = {FETCH, "org.apache.kafka.clients.consumer.internals.Fetcher"},
-      method = "parseRecord(Lorg/apache/kafka/common/",
+      method = "parseRecord",
       optional = true)
-  static void addLegacyFetched(
-      @Return ConsumerRecord<?, ?> record, @Argument(2) Object serialized) {
-    addFetched(record, serialized);
+  static void addFetched(@Return ConsumerRecord<?, ?> record, @Arguments Object[] arguments) {
+    ConsumerState state = ConsumerState.findLatest();
+    if (state != null) {
+      state.addFetched(record, Records.copyFetched(record, arguments[arguments.length - 1]));
+    }
   }
 
   @Before(

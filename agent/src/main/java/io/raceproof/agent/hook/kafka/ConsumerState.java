@@ -44,7 +44,7 @@ final class ConsumerState {
   }
 
   static void addConsumer(Object consumer, @Nullable String groupId) {
-    STATES.put(consumer, new ConsumerState(groupId));
+    STATES.computeIfAbsent(consumer, unused -> new ConsumerState(groupId));
   }
 
   static ConsumerState getState(Object consumer) {

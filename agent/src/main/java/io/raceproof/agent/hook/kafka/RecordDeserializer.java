@@ -53,6 +53,7 @@ final class RecordDeserializer {
     return result;
   }
 
+  @SuppressWarnings("unchecked")
   private ConsumerRecord<Object, Object> deserializeRecord(KafkaRecord record) {
     RecordHeaders headers = new RecordHeaders();
     record
@@ -63,7 +64,8 @@ final class RecordDeserializer {
                     header.name(), header.value() == null ? null : header.value().unwrap()));
     Bytes key = record.key();
     Bytes value = record.value();
-    return new ConsumerRecord<>(
+    return Constructors.createInstance(
+        ConsumerRecord.class,
         record.topic(),
         record.position().partition(),
         record.position().offset(),

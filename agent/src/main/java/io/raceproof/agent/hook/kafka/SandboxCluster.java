@@ -2,16 +2,17 @@ package io.raceproof.agent.hook.kafka;
 
 import io.raceproof.agent.context.AgentRuntime;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The cluster that clients see in replay mode: one broker, on which every topic exists with one
- * partition.
- */
+/** The cluster that clients see in replay mode: one broker, on which every topic exists. */
 final class SandboxCluster {
   static final Node BROKER = new Node(0, "localhost", 9092);
+
+  /** Frameworks such as Spring Cloud Stream start no more consumers than a topic has partitions. */
+  static final int PARTITION_COUNT = 64;
 
   private SandboxCluster() {}
 
@@ -26,6 +27,8 @@ final class SandboxCluster {
 
   static List<PartitionInfo> listPartitions(String topic) {
     Node[] replicas = {BROKER};
-    return List.of(new PartitionInfo(topic, 0, BROKER, replicas, replicas));
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(index -> new PartitionInfo(topic, index, BROKER, replicas, replicas))
+        .toList();
   }
 }

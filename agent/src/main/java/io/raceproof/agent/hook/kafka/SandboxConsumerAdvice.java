@@ -4,12 +4,15 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Instead;
 import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.BridgeSupport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -32,14 +35,16 @@ final class SandboxConsumerAdvice {
 
   private SandboxConsumerAdvice() {}
 
-  @After(type = CONSUMER, method = ConsumerAdvice.CONSTRUCTOR)
+  @After(
+      type = CONSUMER,
+      method = {ConsumerAdvice.CONSTRUCTOR, ConsumerAdvice.MAP_CONSTRUCTOR})
   static void addConsumer(
       @This Object consumer,
-      @Argument(0) ConsumerConfig config,
+      @Argument(0) Object settings,
       @Argument(1) @Nullable Deserializer<?> key,
       @Argument(2) @Nullable Deserializer<?> value) {
-    if (AgentRuntime.getBackend().isReplay()) {
-      SandboxConsumer.addConsumer(consumer, new RecordDeserializer(config, key, value));
+    if (AgentRuntime.getBackend().isReplay() && SandboxConsumer.findConsumer(consumer) == null) {
+      SandboxConsumer.addConsumer(consumer, new RecordDeserializer(toConfig(settings), key, value));
     }
   }
 
@@ -138,9 +143,29 @@ final class SandboxConsumerAdvice {
             .collect(Collectors.toMap(partition -> partition, partition -> 0L)));
   }
 
-  @Before(type = CONSUMER, method = "currentLag", skipBody = true)
+  @Instead(
+      type = CONSUMER,
+      method = "committed(Lorg/apache/kafka/common/TopicPartition;",
+      optional = true)
+  static @Nullable Object getCommit() {
+    return SandboxCluster.answerInReplay(BridgeSupport.NULL_RESULT);
+  }
+
+  @Before(type = CONSUMER, method = "currentLag", skipBody = true, optional = true)
   static @Nullable Object getLag() {
     return SandboxCluster.answerInReplay(OptionalLong.of(0));
+  }
+
+  private static ConsumerConfig toConfig(Object settings) {
+    if (settings instanceof ConsumerConfig config) {
+      return config;
+    }
+    // These settings are required, although a deserializer that is passed as an object has none.
+    Properties properties = new Properties();
+    properties.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, Deserializer.class);
+    properties.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, Deserializer.class);
+    properties.putAll((Map<?, ?>) settings);
+    return new ConsumerConfig(properties);
   }
 
   private static void updateConsumer(Object consumer, Consumer<SandboxConsumer> update) {

@@ -6,6 +6,7 @@ import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.HostException;
 import io.raceproof.stores.kafka.model.KafkaRecord;
@@ -35,14 +36,16 @@ final class SandboxProducerAdvice {
 
   @After(
       type = PRODUCER,
-      method =
-          "<init>(Lorg/apache/kafka/clients/producer/ProducerConfig;Lorg/apache/kafka/common/serialization/")
+      method = {
+        "<init>(Lorg/apache/kafka/clients/producer/ProducerConfig;Lorg/apache/kafka/common/serialization/",
+        ConsumerAdvice.MAP_CONSTRUCTOR
+      })
   static void addProducer(
       @This Object producer,
-      @Argument(0) ProducerConfig config,
+      @Field("producerConfig") ProducerConfig config,
       @Argument(1) @Nullable Serializer<Object> key,
       @Argument(2) @Nullable Serializer<Object> value) {
-    if (AgentRuntime.getBackend().isReplay()) {
+    if (AgentRuntime.getBackend().isReplay() && SERIALIZERS.get(producer) == null) {
       SERIALIZERS.put(
           producer,
           new Serializers(
@@ -94,7 +97,8 @@ final class SandboxProducerAdvice {
     TopicPartition partition =
         new TopicPartition(record.topic(), Objects.requireNonNullElse(record.partition(), 0));
     RecordMetadata metadata =
-        new RecordMetadata(
+        Constructors.createInstance(
+            RecordMetadata.class,
             partition,
             0,
             0,

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.Issuer;
 import io.raceproof.agent.hook.redis.RedisSession;
+import io.raceproof.agent.util.Reflection;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
@@ -12,6 +13,7 @@ import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.State;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
+import java.util.Collection;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.redisson.client.RedisClient;
@@ -19,7 +21,6 @@ import org.redisson.client.RedisConnection;
 import org.redisson.client.protocol.CommandData;
 import org.redisson.client.protocol.CommandsData;
 import org.redisson.client.protocol.RedisCommand;
-import org.redisson.command.CommandBatchService;
 import org.redisson.command.RedisExecutor;
 import org.redisson.connection.ConnectionManager;
 import org.redisson.connection.MasterSlaveEntry;
@@ -42,9 +43,12 @@ final class RedissonAdvice {
     return RedisExecutor.class;
   }
 
+  /** The declared type of the commands' collection differs between versions. */
   @After(type = "org.redisson.command.RedisCommonBatchExecutor", method = "<init>")
-  static void setBatch(@This Object executor, @Field("entry") CommandBatchService.Entry entry) {
-    Execution.getOrCreate(executor).setBatch(entry.getCommands());
+  @SuppressWarnings("unchecked")
+  static void setBatch(@This Object executor, @Field("entry") Object entry) {
+    Execution.getOrCreate(executor)
+        .setBatch((Collection<CommandData<?, ?>>) Reflection.requireProperty(entry, "getCommands"));
   }
 
   @Before(type = "org.redisson.command.RedisQueuedBatchExecutor", method = "execute()")
@@ -59,7 +63,8 @@ final class RedissonAdvice {
       @Field("source") NodeSource source,
       @Field("command") @Nullable RedisCommand<?> command,
       @Field("params") Object[] parameters,
-      @Field("mainPromise") CompletionStage<?> result) {
+      @Field("mainPromise") CompletionStage<?> result)
+      throws Throwable {
     Execution execution = Execution.getOrCreate(executor);
     RedisClient server = findPrimary(manager, source);
     if (server == null || !execution.tryBegin()) {
@@ -138,13 +143,15 @@ final class RedissonAdvice {
   }
 
   /** A read from a replica counts as a read from its primary. */
-  private static @Nullable RedisClient findPrimary(ConnectionManager manager, NodeSource source) {
+  private static @Nullable RedisClient findPrimary(ConnectionManager manager, NodeSource source)
+      throws Throwable {
     MasterSlaveEntry entry = source.getEntry();
     if (entry == null && source.getRedisClient() != null) {
       entry = manager.getEntry(source.getRedisClient());
     }
     if (entry == null && source.getSlot() != null) {
-      entry = manager.getEntry(source.getSlot());
+      entry =
+          (MasterSlaveEntry) SlotLookup.GET_ENTRY.invokeExact(manager, source.getSlot().intValue());
     }
     return entry == null ? null : entry.getClient();
   }

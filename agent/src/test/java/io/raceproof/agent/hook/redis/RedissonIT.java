@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The empty version is the one on the test class path. */
 @ParameterizedClass
-@ValueSource(strings = {"3.11.6", "3.17.7", ""})
+@ValueSource(strings = {"3.11.6", "3.17.7", "3.21.3", ""})
 class RedissonIT extends RedisClientContract {
 
   @Parameter String version;

@@ -49,7 +49,7 @@ public interface PrivateServer extends Closeable {
 
   /**
    * Executes an operation that an agent sends over its gate connection, and returns a poll's
-   * delivery, if any. Any thread may call it.
+   * delivery, if any. The agent receives no response field. Any thread may call it.
    */
   default @Nullable Operation executeOperation(Operation pending) {
     return null;

@@ -15,6 +15,11 @@ public interface PrivateStore extends PrivateServer {
   /** Gives the key of {@code entry} that value and time to live, and creates it if it is absent. */
   default void replaceEntry(StoreState.Entry entry) throws IOException {}
 
+  /** Creates the absent key of {@code entry}, unless that would violate a unique key. */
+  default void addEntry(StoreState.Entry entry) throws IOException {
+    replaceEntry(entry);
+  }
+
   /** Deletes {@code key}, which is named as in a snapshot. */
   default void deleteEntry(Resource key) throws IOException {}
 

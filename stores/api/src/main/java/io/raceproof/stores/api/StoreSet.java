@@ -275,6 +275,13 @@ public final class StoreSet implements Closeable {
     }
   }
 
+  /** As {@link PrivateStore#addEntry}, on whichever server holds the key. */
+  public synchronized void addEntry(StoreState.Entry entry) throws IOException {
+    for (PrivateStore store : listStores(root -> names.isHeldBy(entry.key(), root))) {
+      store.addEntry(entry);
+    }
+  }
+
   /** As {@link PrivateStore#deleteEntry}, on whichever server holds the key. */
   public synchronized void deleteEntry(Resource key) throws IOException {
     for (PrivateStore store : listStores(root -> names.isHeldBy(key, root))) {
@@ -366,7 +373,8 @@ public final class StoreSet implements Closeable {
                 each ->
                     new Placeholder(names.renameResource(root, each.cell()), each.alternatives()))
             .toList(),
-        read.rowKey());
+        read.rowKey(),
+        read.mayBeNew());
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */

@@ -16,6 +16,8 @@ import java.util.List;
  *     they decide nothing
  * @param rowKey the key under which agents record accesses to the unknown row, whose recordings by
  *     any process may reveal it; empty if there is none
+ * @param mayBeNew whether all unknown cells are columns with a default that no recorded statement
+ *     names, so that a fix may have added them
  */
 public record UnknownRead(
     EventId command,
@@ -24,7 +26,8 @@ public record UnknownRead(
     String reason,
     String remedy,
     List<Placeholder> placeholders,
-    String rowKey) {
+    String rowKey,
+    boolean mayBeNew) {
   public UnknownRead(
       EventId command,
       Resource resource,
@@ -32,7 +35,7 @@ public record UnknownRead(
       String reason,
       String remedy,
       List<Placeholder> placeholders) {
-    this(command, resource, incidental, reason, remedy, placeholders, "");
+    this(command, resource, incidental, reason, remedy, placeholders, "", false);
   }
 
   public UnknownRead(

@@ -13,6 +13,8 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.stores.sql.model.SqlDialect;
+import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -51,6 +53,16 @@ public final class JdbcRecorder implements Backend {
     Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "");
     DriverAdvice.addConnection(DriverManager.getDriver(url), url, null, connection);
     return (Connection) interceptCalls(connection, Connection.class);
+  }
+
+  /** Reads the catalog that a recording agent keeps current in the background. */
+  public static void readCatalog(String url) throws IOException {
+    SqlIdentity identity = JdbcUrl.parseUrl(url).resolveIdentity();
+    ConstraintMonitor.getMonitor(
+            identity,
+            identity.dialect() == SqlDialect.POSTGRESQL ? "public" : "",
+            () -> DriverManager.getConnection(url, SqlSession.SANDBOX_USER, ""))
+        .readConstraints();
   }
 
   /** Calls the advice as the woven driver would. */

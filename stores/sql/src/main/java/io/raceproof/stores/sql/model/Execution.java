@@ -2,6 +2,8 @@ package io.raceproof.stores.sql.model;
 
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
+import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
+import io.raceproof.stores.sql.model.StatementModel.Output;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,62 @@ public record Execution(SqlStatement statement, StatementModel model, SqlResult 
       rows.add(row);
     }
     return rows;
+  }
+
+  /** Returns a copy whose inserted cells at the indexes in {@code names} have those names. */
+  public Execution withColumnNames(Map<Integer, String> names) {
+    List<List<Assignment>> rows = new ArrayList<>();
+    for (List<Assignment> cells : model.insertedRows()) {
+      List<Assignment> row = new ArrayList<>();
+      cells.forEach(
+          cell ->
+              row.add(
+                  new Assignment(
+                      Expressions.normalizeName(names.getOrDefault(row.size(), cell.column())),
+                      cell.mode(),
+                      cell.operand())));
+      rows.add(row);
+    }
+    return new Execution(
+        statement,
+        new StatementModel(
+            model.kind(),
+            model.scans(),
+            model.joins(),
+            model.outputs(),
+            rows,
+            model.assignments(),
+            model.limit(),
+            model.traits()),
+        result);
+  }
+
+  /**
+   * Returns, by column, the values that an outer join looked up in the scan at {@code scanIndex},
+   * where all result rows show the same one.
+   */
+  public Map<String, SqlValue> findJoinedValues(int scanIndex) {
+    if (model.scans().get(scanIndex).role() != TableScan.Role.OUTER
+        || model.outputs().size() != result.columns().size()) {
+      return Map.of();
+    }
+    Map<String, SqlValue> values = new LinkedHashMap<>();
+    for (JoinCondition join : model.listJoinsTo(scanIndex)) {
+      int outputIndex =
+          model.outputs().indexOf(new Output(Output.Form.COLUMN, List.of(join.left())));
+      List<SqlValue> shown =
+          outputIndex < 0
+              ? List.of()
+              : result.rows().stream()
+                  .map(row -> row.get(outputIndex))
+                  .distinct()
+                  .limit(2)
+                  .toList();
+      if (shown.size() == 1 && shown.get(0).isKnown() && !shown.get(0).isNull()) {
+        values.put(join.right().name(), shown.get(0));
+      }
+    }
+    return values;
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts JDBC parameters and cells, so that a stored parameter equals the cell read back. */
@@ -29,6 +30,9 @@ public final class JdbcValues {
           .appendPattern("uuuu-MM-dd HH:mm:ss")
           .appendFraction(ChronoField.NANO_OF_SECOND, 0, 6, true)
           .toFormatter(Locale.ROOT);
+
+  private static final Pattern QUOTED_ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"");
+  private static final Pattern PLAIN_ELEMENT = Pattern.compile("(?i)(?!null$)[^\\s{},\"\\\\]+");
 
   private JdbcValues() {}
 
@@ -116,6 +120,7 @@ public final class JdbcValues {
               ? parseNumber(text)
               : SqlValue.ofBoolean(rows.getBoolean(index));
       case Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE -> parseTimestamp(text);
+      case Types.ARRAY -> SqlValue.ofText(normalizeArray(text));
       case Types.CHAR -> SqlValue.ofText(text.stripTrailing());
       default -> isNumericType(type) ? parseNumber(text) : SqlValue.ofText(text);
     };
@@ -142,6 +147,16 @@ public final class JdbcValues {
           true;
       default -> false;
     };
+  }
+
+  /**
+   * pgJDBC switches a statement to binary transfer after a few executions, and then quotes every
+   * element. This removes the quotes that the server would omit.
+   */
+  private static String normalizeArray(String text) {
+    return QUOTED_ELEMENT
+        .matcher(text)
+        .replaceAll(element -> PLAIN_ELEMENT.matcher(element.group(1)).matches() ? "$1" : "$0");
   }
 
   private static SqlValue parseNumber(String text) {

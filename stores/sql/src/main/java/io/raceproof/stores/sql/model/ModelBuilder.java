@@ -177,6 +177,9 @@ final class ModelBuilder {
     }
     if (select.getHaving() != null) {
       scope.addOrdering(select.getHaving());
+      if (SelectList.hasAggregate(select.getHaving())) {
+        traits.add(Trait.AGGREGATE_FILTER);
+      }
     }
     if (select.getHaving() != null || select.getDistinct() != null) {
       scope.markInexact();

@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
 import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.ComparisonOperator;
+import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
 import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
@@ -91,6 +93,25 @@ final class QueryScope {
     }
     if (!addConjunct(filter)) {
       markInexact();
+      addAlternatives(filter);
+    }
+  }
+
+  private void addAlternatives(Expression filter) {
+    Expression term = unwrapExpression(filter);
+    if (term instanceof BinaryExpression pair
+        && (term instanceof OrExpression || term instanceof AndExpression)) {
+      addAlternatives(pair.getLeftExpression());
+      addAlternatives(pair.getRightExpression());
+    } else if (term instanceof EqualsTo equality
+        && equality.getLeftExpression() instanceof Column column) {
+      Condition condition =
+          new Condition(
+              normalizeName(column.getColumnName()),
+              Operator.EQUAL,
+              List.of(toOperand(equality.getRightExpression())));
+      findScans(normalizeName(column.getTableName()))
+          .forEach(scan -> scan.alternatives.add(condition));
     }
   }
 
@@ -131,7 +152,11 @@ final class QueryScope {
       findScans(normalizeName(column.getTableName()))
           .forEach(scan -> destination.apply(scan).add(normalizeName(column.getColumnName())));
     }
-    parts.getSubqueries().forEach(subquery -> model.addQuery(subquery, this, false));
+    for (var subquery : parts.getSubqueries()) {
+      if (addSubquery(subquery).stream().anyMatch(StatementModel.Output::isAggregate)) {
+        model.addTrait(StatementModel.Trait.AGGREGATE_FILTER);
+      }
+    }
     return parts;
   }
 
@@ -241,9 +266,11 @@ final class QueryScope {
     if (scans.isEmpty() || !(alias.isEmpty() || scansByAlias.containsKey(alias))) {
       return false;
     }
-    if (insideWhereClause
-        && scans.size() == 1
-        && !(operator == Operator.EQUAL && operands.contains(Operand.ofConstant(SqlValue.NULL)))) {
+    if (insideWhereClause && scans.size() == 1 && scans.get(0).isOuter()) {
+      if (operator == Operator.EQUAL && operands.contains(Operand.ofConstant(SqlValue.NULL))) {
+        // An anti-join tests that no row matched, and so depends on all of the joined rows.
+        return false;
+      }
       scans.get(0).rejectUnmatchedRows();
     }
     scans.forEach(

@@ -10,6 +10,7 @@ import net.sf.jsqlparser.schema.Table;
 final class ScanBuilder {
   final int index;
   final List<Condition> conditions = new ArrayList<>();
+  final List<Condition> alternatives = new ArrayList<>();
   final Set<String> filterColumns = new HashSet<>();
   final Set<String> valueColumns = new HashSet<>();
   boolean exact = true;
@@ -22,9 +23,13 @@ final class ScanBuilder {
     this.role = role;
   }
 
+  boolean isOuter() {
+    return role == TableScan.Role.OUTER;
+  }
+
   /** An outer join whose unmatched rows the WHERE clause rejects is an inner join. */
   void rejectUnmatchedRows() {
-    role = role == TableScan.Role.OUTER ? TableScan.Role.INNER : role;
+    role = TableScan.Role.INNER;
   }
 
   TableScan build() {
@@ -33,6 +38,7 @@ final class ScanBuilder {
         Expressions.normalizeName(table.getName()),
         role,
         List.copyOf(conditions),
+        List.copyOf(alternatives),
         exact,
         Set.copyOf(filterColumns),
         Set.copyOf(valueColumns));

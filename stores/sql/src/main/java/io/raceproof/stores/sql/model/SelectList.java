@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.WhenClause;
+import net.sf.jsqlparser.expression.operators.arithmetic.Addition;
 import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 import net.sf.jsqlparser.expression.operators.arithmetic.Subtraction;
 import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
@@ -48,6 +50,21 @@ final class SelectList {
           ? outputs
           : List.of(new Output(Form.OTHER, List.of()));
     }
+    if (unwrapDefault(item) instanceof Subtraction difference
+        && unwrapDefault(difference.getLeftExpression()) instanceof Column minuend
+        && listOperands(difference, Subtraction.class, scope).isEmpty()) {
+      scope.addValue(minuend);
+      Output term = interpretItem(difference.getRightExpression(), scope).get(0);
+      return List.of(
+          term.isAggregate() && term.minuend() == null
+              ? new Output(
+                  term.form(),
+                  term.columns(),
+                  term.assumptions(),
+                  scope.resolveColumn(minuend),
+                  term.offset())
+              : new Output(term.isAggregate() ? Form.OTHER_AGGREGATE : Form.OTHER, List.of()));
+    }
     scope.addValue(item);
     if (Expressions.unwrapExpression(item) instanceof Column column) {
       return List.of(new Output(Form.COLUMN, List.of(scope.resolveColumn(column))));
@@ -67,8 +84,19 @@ final class SelectList {
     if (!terms.isEmpty()) {
       return new Output(Form.BALANCE, terms);
     }
-    if (findFirstArgument(item, "sum").orElse(item) instanceof CaseExpression choice
-        && !choice.equals(item)) {
+    if (item instanceof Addition sum && Expressions.toOperand(sum.getRightExpression()).isKnown()) {
+      Output term = interpretComputation(unwrapDefault(sum.getLeftExpression()), scope);
+      if (term.isAggregate() && term.offset() == null) {
+        return new Output(
+            term.form(),
+            term.columns(),
+            term.assumptions(),
+            null,
+            Expressions.toOperand(sum.getRightExpression()));
+      }
+    }
+    if (findFirstArgument(item, "sum").map(SelectList::rewriteIf).orElse(null)
+        instanceof CaseExpression choice) {
       return interpretConditionalSum(choice, scope);
     }
     if (isExistenceTest(item)) {
@@ -82,10 +110,35 @@ final class SelectList {
       return new Output(
           findFirstArgument(item, "sum").isPresent() ? Form.SUM : Form.REPRESENTATIVE, factors);
     }
-    boolean aggregate =
-        ExpressionParts.of(item).getFunctionNames().stream()
-            .anyMatch(AGGREGATE_FUNCTION.asMatchPredicate());
-    return new Output(aggregate ? Form.OTHER_AGGREGATE : Form.OTHER, List.of());
+    return new Output(hasAggregate(item) ? Form.OTHER_AGGREGATE : Form.OTHER, List.of());
+  }
+
+  static boolean hasAggregate(Expression expression) {
+    return ExpressionParts.of(expression).getFunctionNames().stream()
+        .anyMatch(AGGREGATE_FUNCTION.asMatchPredicate());
+  }
+
+  /** Rewrites MySQL's {@code IF(test, a, b)} as a CASE. */
+  private static Expression rewriteIf(Expression expression) {
+    if (!(expression instanceof Function call)
+        || findFirstArgument(call, "if").isEmpty()
+        || call.getParameters().size() != 3) {
+      return expression;
+    }
+    return new CaseExpression()
+        .addWhenClauses(
+            new WhenClause()
+                .withWhenExpression(call.getParameters().get(0))
+                .withThenExpression(call.getParameters().get(1)))
+        .withElseExpression(call.getParameters().get(2));
+  }
+
+  private static boolean isConstantChoice(CaseExpression choice) {
+    return choice.getWhenClauses().size() == 1
+        && Stream.concat(
+                Stream.of(choice.getWhenClauses().get(0).getThenExpression()),
+                Stream.ofNullable(choice.getElseExpression()))
+            .allMatch(branch -> Expressions.toOperand(branch).isKnown());
   }
 
   private static boolean isCount(Expression item) {
@@ -103,7 +156,7 @@ final class SelectList {
 
   /**
    * Picks a branch of a sum such as {@code CASE WHEN kind = 'credit' THEN amount ELSE -amount END}
-   * that adds a column.
+   * that adds a column. A lone branch that adds a constant is taken to count its rows.
    */
   private static Output interpretConditionalSum(CaseExpression choice, QueryScope scope) {
     for (WhenClause branch : choice.getWhenClauses()) {
@@ -113,11 +166,11 @@ final class SelectList {
           choice.getSwitchExpression() == null
               ? branch.getWhenExpression()
               : new EqualsTo(choice.getSwitchExpression(), branch.getWhenExpression());
-      if (!factors.isEmpty()
+      if ((!factors.isEmpty() || isConstantChoice(choice))
           && test instanceof EqualsTo equality
           && equality.getLeftExpression() instanceof Column column) {
         return new Output(
-            Form.SUM,
+            factors.isEmpty() ? Form.COUNT : Form.SUM,
             factors,
             List.of(
                 Expressions.toAssignment(

@@ -31,14 +31,10 @@ public final class SqlClassifier {
   private static final int MAX_REMEMBERED_READS = 32;
   private final String store;
 
-  /** MySQL's default collations ignore case, so each key is also accessed in its folded form. */
-  private final boolean foldsCase;
-
   private final Deque<Read> reads = new ArrayDeque<>();
 
   public SqlClassifier(String store) {
     this.store = store;
-    foldsCase = store.startsWith("mysql:");
   }
 
   /** Classifies a request whose results are not known yet, without remembering its reads. */
@@ -63,12 +59,10 @@ public final class SqlClassifier {
             .forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
       }
     }
-    if (foldsCase) {
-      for (Access access : List.copyOf(accesses)) {
-        accesses.add(
-            createAccess(
-                SqlValue.foldText(access.resource().key()), access.type(), access.before()));
-      }
+    // A collation may ignore case, so each key is also accessed in its folded form.
+    for (Access access : List.copyOf(accesses)) {
+      accesses.add(
+          createAccess(SqlValue.foldText(access.resource().key()), access.type(), access.before()));
     }
     return List.copyOf(accesses);
   }
@@ -84,12 +78,25 @@ public final class SqlClassifier {
       for (Map<String, SqlValue> equalities : SqlKeys.listEqualities(scan, execution.statement())) {
         Map<String, SqlValue> predicate = SqlKeys.filterSelective(equalities);
         addJoinedValues(execution, scanIndex, predicate);
+        execution
+            .findJoinedValues(scanIndex)
+            .forEach(
+                (column, value) -> {
+                  if (!rowKeys.contains(SqlKeys.formatKey(scan.table(), Map.of(column, value)))) {
+                    predicate.putIfAbsent(column, value);
+                  }
+                });
         boolean reachedByJoin = scanIndex > 0 && predicate.isEmpty() && !rowKeys.isEmpty();
         if (!reachedByJoin) {
           keys.add(SqlKeys.formatKey(scan.table(), predicate));
           addTerms(scan.table(), predicate, keys);
           rememberRead(new Read(scan, predicate, rowKeys));
         }
+      }
+      for (Condition alternative : scan.alternatives()) {
+        alternative
+            .listValues(execution.statement())
+            .forEach(value -> addTerms(scan.table(), Map.of(alternative.column(), value), keys));
       }
       keys.addAll(rowKeys);
       ValueSummary summary = summarizeResult(execution.result());

@@ -38,6 +38,26 @@ public record StatementModel(
     return outputs.stream().anyMatch(Output::isAggregate);
   }
 
+  /** Whether this is an INSERT without a column list. */
+  public boolean hasPositionalCells() {
+    return !insertedRows.isEmpty()
+        && insertedRows.get(0).stream().anyMatch(cell -> cell.column.startsWith("#"));
+  }
+
+  /**
+   * Returns the joins of earlier scans to the one at {@code scanIndex}, which is on their right.
+   */
+  public List<JoinCondition> listJoinsTo(int scanIndex) {
+    return joins.stream()
+        .map(
+            join ->
+                join.left.scanIndex < join.right.scanIndex
+                    ? join
+                    : new JoinCondition(/* left= */ join.right, /* right= */ join.left))
+        .filter(join -> join.right.scanIndex == scanIndex)
+        .toList();
+  }
+
   public boolean assignsColumn(String column) {
     return assignments.stream().anyMatch(assignment -> assignment.column.equals(column));
   }
@@ -97,6 +117,8 @@ public record StatementModel(
     /** FOR UPDATE or FOR SHARE. */
     LOCKING,
     GROUPED,
+    /** A filter tests an aggregate, whose value the result may not show. */
+    AGGREGATE_FILTER,
     /** A filter depends on the server's clock. */
     CLOCK_FILTER
   }
@@ -113,10 +135,21 @@ public record StatementModel(
    * @param columns the column, the terms of a balance, or the factors of a product inside SUM. A
    *     COUNT names its scan's column, or {@code *}
    * @param assumptions the values with which a row takes the CASE branch that holds {@code columns}
+   * @param minuend the column from which the aggregate is subtracted; null for none
+   * @param offset the value that is added to the aggregate; null for none
    */
-  public record Output(Form form, List<ColumnReference> columns, List<Assignment> assumptions) {
+  public record Output(
+      Form form,
+      List<ColumnReference> columns,
+      List<Assignment> assumptions,
+      @Nullable ColumnReference minuend,
+      @Nullable Operand offset) {
     public Output(Form form, List<ColumnReference> columns) {
       this(form, columns, List.of());
+    }
+
+    Output(Form form, List<ColumnReference> columns, List<Assignment> assumptions) {
+      this(form, columns, assumptions, null, null);
     }
 
     public boolean isAggregate() {

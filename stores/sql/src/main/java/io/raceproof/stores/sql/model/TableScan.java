@@ -7,6 +7,7 @@ import java.util.Set;
  * One occurrence of a table in a statement. All names are lower-case and unquoted.
  *
  * @param schema empty for an unqualified name
+ * @param alternatives the equalities inside disjunctions, which a selected row need not satisfy
  * @param exact whether {@code conditions} and the statement's joins are the whole filter
  * @param filterColumns the columns that select, group or order its rows
  * @param valueColumns the columns whose values enter the result, or {@link #ALL_COLUMNS}. A column
@@ -17,6 +18,7 @@ public record TableScan(
     String table,
     Role role,
     List<Condition> conditions,
+    List<Condition> alternatives,
     boolean exact,
     Set<String> filterColumns,
     Set<String> valueColumns) {

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.Operand;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.StatementModel.ColumnReference;
@@ -12,6 +13,7 @@ import java.math.RoundingMode;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,9 +43,10 @@ final class AggregateRows {
       RecordedState state, BoundStatement query, List<SqlValue> values, int scanIndex) {
     this.state = state;
     this.query = query;
-    this.values = values;
+    this.values = new ArrayList<>(values);
     this.scanIndex = scanIndex;
-    groupCells = SeedDerivation.splitResultRow(query, query.resolveOutputs(), values);
+    groupCells =
+        new ArrayList<>(SeedDerivation.splitResultRow(query, query.resolveOutputs(), values));
     outputs =
         query.resolveOutputs().stream()
             .map(
@@ -87,6 +90,15 @@ final class AggregateRows {
     if (!isInner(query, scanIndex)) {
       observeOtherRows();
     }
+    resolveArithmetic();
+    // A conditional count shows only the rows that take its branch.
+    Row branchCells =
+        outputs.stream()
+            .filter(output -> output.form() == Form.COUNT)
+            .findFirst()
+            .map(this::getAssumedCells)
+            .orElse(Row.EMPTY);
+    groupCells.set(scanIndex, groupCells.get(scanIndex).withDefaults(branchCells));
     List<RowHistory> members =
         streamMembers(Visibility.VISIBLE).collect(Collectors.toCollection(ArrayList::new));
     Optional<Long> count =
@@ -123,13 +135,7 @@ final class AggregateRows {
         holder = Optional.of(addMember());
         members.add(holder.get());
       }
-      Row assumed =
-          new Row(
-              outputs.get(index).assumptions().stream()
-                  .collect(
-                      Collectors.toMap(
-                          StatementModel.Assignment::column,
-                          assumption -> assumption.operand().getValue(scan.statement()))));
+      Row assumed = getAssumedCells(outputs.get(index));
       holder.ifPresent(row -> row.addPlaceholders(missing.withDefaults(assumed)));
       Row neutral =
           createCells(
@@ -137,7 +143,17 @@ final class AggregateRows {
               outputs.get(index).form() == Form.SUM ? SqlValue.ofNumber(0) : values.get(index));
       members.forEach(row -> row.addPlaceholders(neutral));
     }
-    return count.isPresent() || (members.isEmpty() && outputs.get(0).form() == Form.EXISTS);
+    return (count.isPresent() && branchCells.equals(Row.EMPTY))
+        || (members.isEmpty() && outputs.get(0).form() == Form.EXISTS);
+  }
+
+  private Row getAssumedCells(Output output) {
+    return new Row(
+        output.assumptions().stream()
+            .collect(
+                Collectors.toMap(
+                    StatementModel.Assignment::column,
+                    assumption -> assumption.operand().getValue(query.execution().statement()))));
   }
 
   /** Only an average of integers can be a fraction. */
@@ -236,7 +252,11 @@ final class AggregateRows {
   private RowHistory addMember() {
     BoundScan scan = query.scans().get(scanIndex);
     Row cells = groupCells.get(scanIndex).withDefaults(scan.getEqualities());
-    Row placeholders = cells.withDefaults(Placeholders.satisfyFilter(scan, query));
+    Row placeholders =
+        cells
+            .withDefaults(Placeholders.satisfyFilter(scan, query))
+            .withDefaults(imitateInsertedRow(scan))
+            .withDefaults(createCountedCells(scan.table()));
     RowHistory member =
         state.listSeedRows(scan.table()).stream()
             .filter(
@@ -252,6 +272,78 @@ final class AggregateRows {
     joined.put(scanIndex, member);
     state.linkRows(query, joined);
     return member;
+  }
+
+  /**
+   * Returns cells for the filters that the model cannot evaluate, such as {@code year(day) = 2030}
+   * or a prefix. A request usually counts rows like the one that it inserts. {@link
+   * UnknownReadFinder} reports a query that these cells do not satisfy.
+   */
+  private Row imitateInsertedRow(BoundScan scan) {
+    Set<String> columns =
+        new HashSet<>(scan.scan().exact() ? Set.of() : scan.scan().filterColumns());
+    scan.conditions().forEach(condition -> columns.remove(condition.column()));
+    columns.removeIf(scan.scan()::returnsColumn);
+    return state
+        .streamRows(scan.table())
+        .filter(row -> !row.isPreexisting())
+        .map(row -> row.getInitialRow().selectColumns(columns))
+        .findFirst()
+        .orElse(Row.EMPTY)
+        .mapCells(
+            (column, value) ->
+                scan.table().uniqueKeys().contains(List.of(column))
+                    ? Placeholders.varySuffix(
+                        scan.table().getColumn(column), value, state.allocateSerialNumber())
+                    : value);
+  }
+
+  /** COUNT skips NULL, and with DISTINCT also a repeated value. */
+  private Row createCountedCells(Table table) {
+    Map<String, SqlValue> cells = new HashMap<>();
+    outputs.stream()
+        .filter(output -> output.form() == Form.COUNT)
+        .flatMap(output -> output.columns().stream().map(ColumnReference::name))
+        .filter(
+            column ->
+                table.hasColumn(column)
+                    && !query.scans().get(scanIndex).scan().filterColumns().contains(column)
+                    && !table.getRowKey().contains(column))
+        .forEach(
+            column ->
+                cells.put(
+                    column,
+                    Placeholders.createValue(
+                        table.getColumn(column), state.allocateSerialNumber())));
+    return new Row(cells);
+  }
+
+  /** Replaces {@code column - aggregate} and {@code aggregate + value} with the aggregate. */
+  private void resolveArithmetic() {
+    for (int index = 0; index < values.size(); index++) {
+      ColumnReference column = outputs.get(index).minuend();
+      RowHistory row = column == null ? null : observeOtherRows().get(column.scanIndex());
+      if (column != null && row != null) {
+        SqlValue difference = values.get(index);
+        row.addPlaceholders(new Row(Map.of(column.name(), difference)));
+        values.set(
+            index,
+            RowHistory.addNumbers(
+                getCells(row).getValue(column.name()), difference, BigDecimal::subtract));
+      }
+      Operand offset = outputs.get(index).offset();
+      if (offset != null && !values.get(index).isNull()) {
+        SqlValue aggregate =
+            RowHistory.addNumbers(
+                values.get(index),
+                offset.getValue(query.execution().statement()),
+                BigDecimal::subtract);
+        // `coalesce(max(number), 0) + 1` is 1 for no rows.
+        boolean empty =
+            outputs.get(index).form() == Form.REPRESENTATIVE && aggregate.toKeyText().equals("0");
+        values.set(index, empty ? SqlValue.NULL : aggregate);
+      }
+    }
   }
 
   private Map<Integer, RowHistory> observeOtherRows() {

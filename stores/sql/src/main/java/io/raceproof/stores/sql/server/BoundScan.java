@@ -85,7 +85,9 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
 
   /** Returns the equality conditions that single out an entity. */
   List<Condition> listLookups() {
+    boolean byRowKey = !table.getRowKey().isEmpty() && getEqualities().hasValues(table.getRowKey());
     return conditions.stream()
+        .filter(condition -> !byRowKey || table.getRowKey().contains(condition.column()))
         .filter(
             condition ->
                 condition.operator() == Operator.EQUAL
@@ -117,7 +119,9 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
                               }
                               return narrower.operator() == condition.operator()
                                   && (values.equals(condition.listValues(statement))
-                                      || values.get(0).type() == SqlValue.Type.TIMESTAMP);
+                                      || values.get(0).type() == SqlValue.Type.TIMESTAMP
+                                      || (narrower.operator() != Operator.NOT_EQUAL
+                                          && acceptsValue(condition, values.get(0))));
                             }));
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One statement of an event, resolved against the schema.
@@ -91,6 +92,39 @@ record BoundStatement(
     return getModel().kind().isInsert() && !scans.isEmpty()
         ? scans.subList(1, scans.size())
         : scans;
+  }
+
+  /** Returns the scans that can exclude another scan's row from the result. */
+  List<BoundScan> listFilteringScans() {
+    return IntStream.range(0, scans.size())
+        .filter(
+            index ->
+                scans.get(index).scan().role() != TableScan.Role.OUTER && !isParentLookup(index))
+        .mapToObj(scans::get)
+        .toList();
+  }
+
+  /**
+   * Whether the scan only follows an earlier scan's NOT NULL foreign key, and so always matches.
+   */
+  private boolean isParentLookup(int scanIndex) {
+    BoundScan parent = scans.get(scanIndex);
+    List<JoinCondition> joins = getModel().listJoinsTo(scanIndex);
+    if (joins.size() != 1
+        || parent.scan().role() != TableScan.Role.INNER
+        || !parent.conditions().isEmpty()) {
+      return false;
+    }
+    JoinCondition join = joins.get(0);
+    BoundScan child = scans.get(join.left().scanIndex());
+    return child.scan().role() == TableScan.Role.INNER
+        && child.table().foreignKeys().stream()
+            .anyMatch(
+                key ->
+                    key.columns().equals(List.of(join.left().name()))
+                        && key.parentTable().equals(parent.table().name())
+                        && key.parentColumns().equals(List.of(join.right().name())))
+        && child.table().getColumn(join.left().name()).fallback() == Table.Fallback.NONE;
   }
 
   boolean isInSameTransaction(BoundStatement other) {
@@ -188,17 +222,25 @@ record BoundStatement(
 
   private Output resolveOutput(Output output) {
     List<ColumnReference> resolved =
-        output.columns().stream()
-            .flatMap(
-                column ->
-                    IntStream.range(0, scans.size())
-                        .filter(index -> belongsToScan(column, index))
-                        .limit(1)
-                        .mapToObj(index -> new ColumnReference(index, column.name())))
-            .toList();
+        output.columns().stream().flatMap(this::resolveColumn).toList();
     return resolved.size() == output.columns().size()
-        ? new Output(output.form(), resolved, output.assumptions())
+        ? new Output(
+            output.form(),
+            resolved,
+            output.assumptions(),
+            Stream.ofNullable(output.minuend())
+                .flatMap(this::resolveColumn)
+                .findFirst()
+                .orElse(null),
+            output.offset())
         : new Output(Output.Form.OTHER, List.of());
+  }
+
+  private Stream<ColumnReference> resolveColumn(ColumnReference column) {
+    return IntStream.range(0, scans.size())
+        .filter(index -> belongsToScan(column, index))
+        .limit(1)
+        .mapToObj(index -> new ColumnReference(index, column.name()));
   }
 
   private boolean belongsToScan(ColumnReference column, int scanIndex) {
@@ -254,6 +296,18 @@ record BoundStatement(
           conditions.addAll(transferConditions(scans, join.left(), join.right()));
         }
       }
+      execution
+          .findJoinedValues(boundScans.size())
+          .forEach(
+              (column, value) -> {
+                if (!table.get().uniqueKeys().contains(List.of(column))
+                    && conditions.stream()
+                        .noneMatch(condition -> condition.column().equals(column))) {
+                  conditions.add(
+                      new Condition(
+                          column, Condition.Operator.EQUAL, List.of(Operand.ofConstant(value))));
+                }
+              });
       conditions.removeIf(condition -> !table.get().hasColumn(condition.column()));
       boundScans.add(new BoundScan(table.get(), scan, conditions, execution.statement()));
     }

@@ -97,18 +97,40 @@ final class Database implements AutoCloseable {
    * deletes them.
    */
   void replaceEntry(Resource key, @Nullable StoredValue value) throws SQLException {
-    for (Table table : tables) {
-      if (key.store().equals(identity.toString())
-          && SqlKeys.getTable(key.key()).equals(table.keyPrefix())) {
-        List<Row> rows = readRows(table);
-        int index = rows.stream().map(table::formatRowKey).toList().indexOf(key.key());
-        rows.removeIf(row -> table.formatRowKey(row).equals(key.key()));
-        if (value != null) {
-          rows.addAll(index < 0 ? rows.size() : index, codec.decodeRows(table, value));
-        }
-        replaceRows(table, rows);
+    for (Table table : listTablesOf(key)) {
+      List<Row> rows = readRows(table);
+      int index = rows.stream().map(table::formatRowKey).toList().indexOf(key.key());
+      rows.removeIf(row -> table.formatRowKey(row).equals(key.key()));
+      if (value != null) {
+        rows.addAll(index < 0 ? rows.size() : index, codec.decodeRows(table, value));
       }
+      replaceRows(table, rows);
     }
+  }
+
+  /** Adds those rows of {@code value} that share no unique key with a stored row. */
+  void addEntry(Resource key, StoredValue value) throws SQLException {
+    for (Table table : listTablesOf(key)) {
+      List<Row> stored = readRows(table);
+      insertRows(
+          table,
+          codec.decodeRows(table, value).stream()
+              .filter(row -> stored.stream().noneMatch(other -> table.isSameRow(row, other)))
+              .toList());
+    }
+  }
+
+  /**
+   * The server may have had another name when this database was created: its address, or its name
+   * before a failover.
+   */
+  private List<Table> listTablesOf(Resource key) {
+    return tables.stream()
+        .filter(
+            table ->
+                SqlIdentity.valueOf(key.store()).database().equals(identity.database())
+                    && SqlKeys.getTable(key.key()).equals(table.keyPrefix()))
+        .toList();
   }
 
   SchemaConstraints getConstraints(String schema) throws SQLException {
@@ -220,6 +242,7 @@ final class Database implements AutoCloseable {
           columns,
           rows.subList(start, end));
     }
+    server.createLargeObjects(connection, table);
   }
 
   private void executeBatch(String sql, List<Table.Column> columns, List<Row> rows)

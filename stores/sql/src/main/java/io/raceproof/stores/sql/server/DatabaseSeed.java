@@ -103,7 +103,9 @@ final class DatabaseSeed {
       changes.put(
           table,
           new TableChange(
-              table, rowsByTable.getOrDefault(table, List.of()), database.readRows(table)));
+              table,
+              rowsByTable.getOrDefault(table, database.getBaseline(table)),
+              database.readRows(table)));
     }
     List<Event> events = filterEvents(runEvents);
     List<BoundStatement> statements = BoundStatement.bindEvents(events, database);

@@ -174,6 +174,17 @@ final class Placeholders {
     };
   }
 
+  /**
+   * Returns a text that ends differently for each {@code serialNumber}; unknown for another type.
+   */
+  static SqlValue varySuffix(Table.Column column, SqlValue value, int serialNumber) {
+    String suffix = "~" + Integer.toString(serialNumber, Character.MAX_RADIX);
+    int prefixLength = value.text().length() - suffix.length();
+    return column.type() == Types.VARCHAR && prefixLength >= 0
+        ? SqlValue.ofText(value.text().substring(0, prefixLength) + suffix)
+        : SqlValue.UNKNOWN;
+  }
+
   private static Stream<SqlValue> proposeValues(
       Condition condition, Table.Column column, SqlStatement statement) {
     List<SqlValue> operands = condition.listValues(statement);

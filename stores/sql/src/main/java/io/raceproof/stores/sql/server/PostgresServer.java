@@ -200,6 +200,18 @@ final class PostgresServer implements SqlServer {
   }
 
   @Override
+  public void createLargeObjects(Connection connection, Table table) throws SQLException {
+    for (Table.Column column : table.columns()) {
+      if (column.typeName().equals("oid")) {
+        Queries.executeStatement(
+            connection,
+            "SELECT lo_create(id) FROM (SELECT %s FROM %s EXCEPT SELECT oid FROM pg_largeobject_metadata) missing (id) WHERE id <> 0"
+                .formatted(column.quotedName(), table.quotedName()));
+      }
+    }
+  }
+
+  @Override
   public void bindValue(PreparedStatement statement, int index, SqlValue value)
       throws SQLException {
     String text =

@@ -42,17 +42,16 @@ final class RecordedState {
    */
   void addScans(BoundStatement statement, boolean complete) {
     observedStatements.add(statement);
-    long innerCount =
-        statement.scans().stream()
-            .filter(scan -> scan.scan().role() != TableScan.Role.OUTER)
-            .count();
+    List<BoundScan> filteringScans = statement.listFilteringScans();
     for (BoundScan scan : statement.scans()) {
       if (scan.scan().role() != TableScan.Role.SUBQUERY) {
         observedScans.add(scan);
         if (complete
-            && innerCount == 1
+            && filteringScans.size() == 1
             && scan.scan().exact()
-            && (scan.scan().role() != TableScan.Role.OUTER || !scan.listLookups().isEmpty())) {
+            && (scan.scan().role() == TableScan.Role.OUTER
+                ? !scan.listLookups().isEmpty()
+                : filteringScans.contains(scan))) {
           completeScans.putIfAbsent(scan, statement);
         }
       }
@@ -208,6 +207,7 @@ final class RecordedState {
                                 !excluded.contains(row)
                                     && row.getExistence(reader) != Visibility.HIDDEN)
                         .filter(row -> maySelect(scan, row.getVisibleRow(reader), cells))
+                        .filter(row -> !row.isDistinctFromTargetOf(reader))
                         .min(
                             Comparator.comparing(
                                 row -> row.getVisibleRow(reader).contradicts(cells))))

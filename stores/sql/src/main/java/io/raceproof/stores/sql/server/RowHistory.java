@@ -106,6 +106,27 @@ final class RowHistory {
     writes.add(write);
   }
 
+  /**
+   * Whether {@code statement} and an earlier write to this row require different values in a column
+   * that neither assigns, as for two lines of one order.
+   */
+  boolean isDistinctFromTargetOf(BoundStatement statement) {
+    return statement.getModel().kind().isWrite()
+        && writes.stream()
+            .anyMatch(
+                write ->
+                    getUnassignedEqualities(write).contradicts(getUnassignedEqualities(statement)));
+  }
+
+  private Row getUnassignedEqualities(BoundStatement write) {
+    Row equalities = write.getTarget().getEqualities();
+    return table.foldRow(
+        equalities.selectColumns(
+            equalities.cells().keySet().stream()
+                .filter(column -> !write.getModel().assignsColumn(column))
+                .toList()));
+  }
+
   Optional<BoundStatement> findDeletion() {
     return writes.stream()
         .filter(write -> write.getModel().kind() == StatementModel.Kind.DELETE)
@@ -213,8 +234,7 @@ final class RowHistory {
     return value;
   }
 
-  private static SqlValue addNumbers(
-      SqlValue value, SqlValue amount, BinaryOperator<BigDecimal> operator) {
+  static SqlValue addNumbers(SqlValue value, SqlValue amount, BinaryOperator<BigDecimal> operator) {
     return value
         .toNumber()
         .flatMap(

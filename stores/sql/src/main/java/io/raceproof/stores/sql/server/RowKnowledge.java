@@ -63,7 +63,7 @@ final class RowKnowledge {
                             row -> !row.isPreexisting() && row.getInitialRow().includes(probed)));
   }
 
-  private static boolean foundNothing(BoundStatement query) {
+  static boolean foundNothing(BoundStatement query) {
     return query.getResult().rows().stream()
         .flatMap(List::stream)
         .allMatch(cell -> query.getModel().isAggregate() && cell.toKeyText().equals("0"));
@@ -76,10 +76,23 @@ final class RowKnowledge {
         || lookup.cells().values().stream()
             .anyMatch(value -> GeneratedKeys.isGenerated(value.text()))
         || !database.getBaseline(table).isEmpty()
+        || table.foreignKeys().stream().anyMatch(key -> referencesNewRow(key, lookup))
         || Stream.concat(
                 state.streamRows(table).map(RowHistory::getInitialRow),
                 streamWrites(table).flatMap(write -> write.listInsertedRows().stream()))
             .anyMatch(row -> table.isSameRow(lookup, row));
+  }
+
+  /** Only the run itself can have given children to a row that it inserted. */
+  private boolean referencesNewRow(Table.ForeignKey key, Row child) {
+    return child.hasValues(key.columns())
+        && earlierWrites.stream()
+            .filter(
+                write ->
+                    write.getModel().kind() == Kind.INSERT
+                        && write.getTarget().table().name().equals(key.parentTable()))
+            .flatMap(write -> write.listInsertedRows().stream())
+            .anyMatch(row -> row.includes(key.getParentCells(child)));
   }
 
   record UnknownCell(RowHistory row, String column) {}

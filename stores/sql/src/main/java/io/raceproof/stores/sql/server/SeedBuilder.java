@@ -2,9 +2,7 @@ package io.raceproof.stores.sql.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,11 +76,7 @@ final class SeedBuilder {
     if (table.isEmpty() || !child.hasValues(key.columns())) {
       return;
     }
-    Map<String, SqlValue> cells = new HashMap<>();
-    for (int index = 0; index < key.columns().size(); index++) {
-      cells.put(key.parentColumns().get(index), child.getValue(key.columns().get(index)));
-    }
-    Row parent = new Row(cells);
+    Row parent = key.getParentCells(child);
     List<Row> rows = requireNonNull(rowsByTable.get(table.get()));
     if (Stream.concat(rows.stream(), state.streamRows(table.get()).map(RowHistory::getInitialRow))
         .noneMatch(row -> table.get().foldRow(row).includes(table.get().foldRow(parent)))) {

@@ -190,13 +190,25 @@ final class SeedDerivation {
   private void observeQuery(BoundStatement query) {
     List<Output> outputs = query.resolveOutputs();
     Set<RowHistory> selected = new HashSet<>();
+    // A join with two collections repeats each of their rows, which may have no key.
+    Map<Map.Entry<Integer, Row>, RowHistory> joinedParts = new HashMap<>();
+    Set<List<Row>> resultRows = new HashSet<>();
     for (List<SqlValue> values : query.getResult().rows()) {
       List<Row> parts = splitResultRow(query, outputs, values);
+      boolean distinct = resultRows.add(parts);
       Map<Integer, RowHistory> joined = new HashMap<>();
       for (int index = 0; index < parts.size(); index++) {
         BoundScan scan = query.scans().get(index);
         if (scan.scan().role() == Role.INNER || !parts.get(index).equals(Row.EMPTY)) {
-          joined.put(index, state.observeRow(scan, parts.get(index), query, selected));
+          Map.Entry<Integer, Row> part = Map.entry(index, parts.get(index));
+          RowHistory row =
+              distinct && showsJoinColumns(query, index, part.getValue())
+                  ? joinedParts.get(part)
+                  : null;
+          row = row == null ? state.observeRow(scan, part.getValue(), query, selected) : row;
+          joinedParts.put(part, row);
+          joined.put(index, row);
+          selected.add(row);
         }
       }
       state.linkRows(query, joined);
@@ -205,9 +217,15 @@ final class SeedDerivation {
           observeBalance(outputs.get(index).columns(), values.get(index), joined);
         }
       }
-      selected.addAll(joined.values());
     }
     state.addScans(query, query.isResultComplete());
+  }
+
+  private static boolean showsJoinColumns(BoundStatement query, int scanIndex, Row part) {
+    return query.getModel().joins().stream()
+        .flatMap(join -> Stream.of(join.left(), join.right()))
+        .allMatch(
+            column -> column.scanIndex() != scanIndex || part.getValue(column.name()).isKnown());
   }
 
   /**

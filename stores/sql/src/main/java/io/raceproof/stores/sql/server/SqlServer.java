@@ -64,4 +64,7 @@ interface SqlServer extends Closeable {
   String getIdentityOverride();
 
   void bindValue(PreparedStatement statement, int index, SqlValue value) throws SQLException;
+
+  /** Creates an empty large object for each reference in {@code table} that has none. */
+  default void createLargeObjects(Connection connection, Table table) throws SQLException {}
 }

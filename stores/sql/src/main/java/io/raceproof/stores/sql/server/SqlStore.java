@@ -121,8 +121,8 @@ final class SqlStore implements PrivateStore {
   }
 
   /**
-   * Returns a pending connection with the database that it must open, or a pending statement with
-   * its time as the response.
+   * Returns a pending connection with the database that it must open, or for a pending statement
+   * the one that sets its time.
    */
   @Override
   public synchronized Operation executeOperation(Operation pending) {
@@ -131,9 +131,9 @@ final class SqlStore implements PrivateStore {
         : new Operation(
             Protocol.SQL,
             pending.target(),
+            Bytes.ofUtf8("SET timestamp = " + clock.takeTime()),
             Bytes.EMPTY,
-            Bytes.ofUtf8(clock.takeTime()),
-            Completion.REPLIED);
+            Completion.PENDING);
   }
 
   /**
@@ -181,6 +181,11 @@ final class SqlStore implements PrivateStore {
   @Override
   public synchronized void replaceEntry(StoreState.Entry entry) {
     loadedSeed.forEachDatabase(seed -> seed.getDatabase().replaceEntry(entry.key(), entry.value()));
+  }
+
+  @Override
+  public synchronized void addEntry(StoreState.Entry entry) {
+    loadedSeed.forEachDatabase(seed -> seed.getDatabase().addEntry(entry.key(), entry.value()));
   }
 
   @Override

@@ -11,7 +11,8 @@ import java.util.List;
  * each statement, so that finer times keep their order. Not thread-safe.
  */
 final class StatementClock {
-  private long nowMillis;
+  /** Start-up migrations run before the first reset. */
+  private long nowMillis = System.currentTimeMillis();
 
   void resetTo(List<Event> replayed) {
     long endMillis =

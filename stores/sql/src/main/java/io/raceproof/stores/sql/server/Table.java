@@ -5,6 +5,7 @@ import io.raceproof.stores.sql.model.SqlValue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A table's definition. Names are lower-case, except in {@code quotedName}.
@@ -122,5 +123,14 @@ record Table(
   }
 
   record ForeignKey(
-      List<String> columns, String parentSchema, String parentTable, List<String> parentColumns) {}
+      List<String> columns, String parentSchema, String parentTable, List<String> parentColumns) {
+    Row getParentCells(Row child) {
+      return new Row(
+          IntStream.range(0, columns.size())
+              .boxed()
+              .collect(
+                  Collectors.toMap(
+                      parentColumns::get, index -> child.getValue(columns.get(index)))));
+    }
+  }
 }

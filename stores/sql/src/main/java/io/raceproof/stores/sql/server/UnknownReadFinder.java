@@ -30,6 +30,7 @@ final class UnknownReadFinder {
   private final ConstraintCheck constraints;
   private final RowKnowledge knowledge;
   private final List<UnknownRead> reads = new ArrayList<>();
+  private Timeline runTimeline = new Timeline(List.of());
 
   UnknownReadFinder(Database database, RecordedState state, List<BoundStatement> recorded) {
     this.database = database;
@@ -40,6 +41,7 @@ final class UnknownReadFinder {
   }
 
   List<UnknownRead> findUnknownReads(List<BoundStatement> run) throws SQLException {
+    runTimeline = new Timeline(run);
     for (BoundStatement statement : run) {
       if (statement.requestKind().executesStatements()) {
         checkServer(statement);
@@ -224,9 +226,10 @@ final class UnknownReadFinder {
             .filter(other -> other.scans().stream().anyMatch(otherScan -> otherScan.covers(scan)))
             .toList();
     if (repetitions.isEmpty()
-        && !knowledge.isUniquenessProbe(statement)
-        && !scan.splitAlternatives().stream().allMatch(knowledge::areRowsKnown)) {
-      addUnknownRows(statement, scan, "the rows", List.of());
+        ? !knowledge.isUniquenessProbe(statement)
+            && !scan.splitAlternatives().stream().allMatch(knowledge::areRowsKnown)
+        : mayHaveCrossedThreshold(statement, scan, repetitions.get(0))) {
+      addUnknownRows(statement, scan, "the rows", List.of(), /* mayBeNew= */ false);
       return;
     }
     // Placeholders reproduce a recorded filter or aggregate, but are not values to return.
@@ -263,7 +266,8 @@ final class UnknownReadFinder {
           statement,
           scan,
           "column " + cells.get(0).column() + " of",
-          placeholders.size() == cells.size() ? placeholders : List.of());
+          placeholders.size() == cells.size() ? placeholders : List.of(),
+          cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())));
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
         && knowledge
@@ -284,8 +288,51 @@ final class UnknownReadFinder {
     }
   }
 
+  /**
+   * Whether {@code query} compares an aggregate with a limit, and repeats its {@code recorded}
+   * result although the run has added a row. Production showed only one side of the limit, so the
+   * seed may lack the rows that would have reached it.
+   */
+  private boolean mayHaveCrossedThreshold(
+      BoundStatement query, BoundScan scan, BoundStatement recorded) {
+    StatementModel model = query.getModel();
+    boolean hidesAggregate =
+        model.traits().contains(StatementModel.Trait.AGGREGATE_FILTER)
+            || (model.outputs().stream()
+                    .anyMatch(output -> output.form() == StatementModel.Output.Form.EXISTS)
+                && model.scans().size() == 1
+                && scan.scan().exact()
+                && RowKnowledge.foundNothing(query));
+    return hidesAggregate
+        && model.kind() == Kind.SELECT
+        && recorded.getResult().equals(query.getResult())
+        && knowledge
+            .streamWrites(scan.table())
+            .filter(write -> runTimeline.getVisibility(write, query) == Timeline.Visibility.VISIBLE)
+            .flatMap(write -> write.listInsertedRows().stream())
+            .anyMatch(scan::mayMatch);
+  }
+
+  private boolean mayBeNewColumn(Table table, String column) {
+    return table.getDefaults().getValue(column).isKnown()
+        && recorded.stream()
+            .noneMatch(
+                other ->
+                    other.scans().stream()
+                        .anyMatch(
+                            scan ->
+                                scan.table().equals(table)
+                                    && (scan.scan().filterColumns().contains(column)
+                                        || scan.scan().valueColumns().contains(column)
+                                        || other.getModel().assignsColumn(column))));
+  }
+
   private void addUnknownRows(
-      BoundStatement statement, BoundScan scan, String part, List<Placeholder> placeholders) {
+      BoundStatement statement,
+      BoundScan scan,
+      String part,
+      List<Placeholder> placeholders,
+      boolean mayBeNew) {
     Row lookup = scan.getEqualities();
     String key = scan.table().formatPredicateKey(lookup);
     reads.add(
@@ -305,7 +352,8 @@ final class UnknownReadFinder {
                         SqlKeys.formatKey(
                             scan.scan().table(), Map.of(column, lookup.getValue(column))))
                 .findFirst()
-                .orElse("")));
+                .orElse(""),
+            mayBeNew));
   }
 
   private static boolean storesServiceTime(BoundStatement write, BoundScan scan) {

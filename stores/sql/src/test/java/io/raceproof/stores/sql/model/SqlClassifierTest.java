@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.stores.sql.model.SqlRequest.Kind;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,15 +26,16 @@ class SqlClassifierTest {
       UPDATE stock SET n = 4, version = 3 WHERE id = 7 AND version = 2 | CLAIM stock:id=7
       UPDATE stock SET n = greatest(n - 1, 0) WHERE 7 = id | UPDATE stock:id=7
       DELETE FROM shop.lines WHERE cart_id IN (1, 2) AND status = 'x' | DELETE lines:cart_id=1; DELETE lines:cart_id=2
-      INSERT INTO uses (code, status, at) VALUES ('A', 'new', now()), ('B', 'new', now()) | APPEND uses:code=A; APPEND uses:code=B
-      INSERT INTO uses (code) VALUES ('A') | APPEND uses:code=A
-      INSERT INTO uses SET code = 'A' | APPEND uses:code=A
-      INSERT IGNORE INTO uses (code) VALUES ('A') | CLAIM uses:code=A
-      INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A
+      INSERT INTO uses (code, status, at) VALUES ('A', 'new', now()), ('B', 'new', now()) | APPEND uses:code=A; APPEND uses:code=B; APPEND uses:code=a; APPEND uses:code=b
+      INSERT INTO uses (code) VALUES ('A') | APPEND uses:code=A; APPEND uses:code=a
+      SELECT 1 FROM users WHERE name = 'ann' OR (email = 'a@b' AND status = 'new') | READ users:*; READ users:name=ann; READ users:email=a@b
+      INSERT INTO uses SET code = 'A' | APPEND uses:code=A; APPEND uses:code=a
+      INSERT IGNORE INTO uses (code) VALUES ('A') | CLAIM uses:code=A; CLAIM uses:code=a
+      INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A; CLAIM uses:code=a
       INSERT INTO t (id, total) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = t.total + EXCLUDED.total | INCREMENT t:id=1
       INSERT INTO t (id, total) VALUES (1, 2) ON DUPLICATE KEY UPDATE total = VALUES(total) | WRITE t:id=1
       REPLACE INTO t (id, total) VALUES (1, 2) | WRITE t:id=1
-      INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A
+      INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A; READ uses:code=a; CLAIM uses:code=a
       SELECT EXISTS (SELECT 1 FROM users WHERE lower(email) = lower('a@b')) | READ users:email=a@b
       SELECT coalesce(sum(amount), 0) FROM ledger WHERE account_id = 3 AND at > now() - interval '1 day' | READ ledger:account_id=3
       SELECT * FROM jobs WHERE status = 'new' LIMIT 1 FOR UPDATE SKIP LOCKED | READ jobs:*
@@ -45,7 +47,7 @@ class SqlClassifierTest {
       INSERT INTO returns (key, year) VALUES ('a', 2027) | APPEND returns:key=a; APPEND returns:year=2027
       SELECT year(at), extract(year from at) FROM settings WHERE key = cast('a' as uuid) AND at > now() - interval 1 year FOR KEY SHARE | READ settings:key=a
       SELECT n FROM stock WHERE (id = 1 OR id = 2) | READ stock:id=1; READ stock:id=2
-      SELECT n FROM stock WHERE id = 1 OR sku = 2 | READ stock:*
+      SELECT n FROM stock WHERE id = 1 OR sku = 2 | READ stock:*; READ stock:id=1; READ stock:sku=2
       SELECT n FROM stock WHERE BINARY sku = 'a' | READ stock:sku=a
       SELECT n FROM t WHERE (a, b) IN ((1, 2)) | READ t:a=1,b=2; READ t:a=1; READ t:b=2
       INSERT INTO t () VALUES () | APPEND t:*
@@ -112,9 +114,9 @@ class SqlClassifierTest {
             List.of("id", "n"),
             List.of(List.of(SqlValue.ofNumber(7), SqlValue.ofNumber(5))));
     assertThat(classify(Kind.AUTOCOMMIT, "SELECT * FROM stock WHERE sku = 'A'", row))
-        .containsExactly("READ stock:sku=A", "READ stock:id=7");
+        .containsExactly("READ stock:sku=A", "READ stock:id=7", "READ stock:sku=a");
     assertThat(classify(Kind.AUTOCOMMIT, "UPDATE stock SET n = 4 WHERE id = 7", ONE_ROW))
-        .containsExactly("WRITE stock:id=7", "WRITE stock:sku=A");
+        .containsExactly("WRITE stock:id=7", "WRITE stock:sku=A", "WRITE stock:sku=a");
   }
 
   @Test
@@ -126,6 +128,35 @@ class SqlClassifierTest {
     assertThat(
             classify(Kind.AUTOCOMMIT, "INSERT INTO seats (show_id, seat) VALUES (5, 4)", ONE_ROW))
         .containsExactly("APPEND seats:seat=4", "APPEND seats:show_id=5");
+  }
+
+  @Test
+  void outerJoinReadsTheChildrenOfTheReturnedParent() {
+    var noChildren =
+        new SqlResult(
+            "",
+            -1,
+            false,
+            List.of("id", "id"),
+            List.of(List.of(SqlValue.ofNumber(5), SqlValue.NULL)));
+
+    assertThat(
+            classify(
+                Kind.AUTOCOMMIT,
+                "SELECT c.id, l.id FROM carts c LEFT JOIN items l ON c.id = l.cart_id WHERE c.user_id = 9",
+                noChildren))
+        .containsExactly("READ carts:user_id=9", "READ carts:id=5", "READ items:cart_id=5");
+  }
+
+  @Test
+  void insertWithoutAColumnListTakesTheSchemasNames() {
+    Execution insert =
+        createExecution("INSERT INTO items VALUES (3, 'pen', 5)", SqlResult.ofUpdateCount(1))
+            .withColumnNames(Map.of(0, "ID", 2, "cart_id"));
+
+    assertThat(classifier.classifyRequest(Kind.AUTOCOMMIT, List.of(insert)))
+        .map(access -> access.resource().key())
+        .containsExactly("items:cart_id=5", "items:id=3");
   }
 
   @Test

@@ -1,0 +1,174 @@
+package io.raceproof.agent.hook.jdbc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the values that a statement identifies by position: inserted cells, a routine's arguments
+ * and computed result columns. It reads the template's text in linear time, and so also covers
+ * statements that have no model.
+ */
+final class PositionalNames {
+  /** Stands for the name of a value in a table or routine that the catalog has not described. */
+  static final String UNKNOWN_NAME = "?";
+
+  private static final String OWNER =
+      "(?:[\"`]?(?<schema>[\\w$-]++)[\"`]?\\.)?[\"`]?(?<owner>[\\p{L}\\w$-]++)[\"`]?";
+  private static final Pattern INSERT_HEAD =
+      Pattern.compile(
+          "(?i)\\b(?:insert|replace)(?: (?:low_priority|high_priority|delayed|ignore|into)\\b){0,3}+(?: "
+              + OWNER
+              + ")?(?: as \\w++)? ?(?:\\((?<columns>[^()]*+)\\) ?)?(?:overriding \\w++ value )?(?:values?|\\(? ?(?<query>select))\\b");
+  private static final Pattern ROUTINE_HEAD =
+      Pattern.compile(
+          "(?i)(?<call>\\b(?:call|select|from) )?(?<![\\p{L}\\w$-])" + OWNER + "(?= ?\\()");
+  private static final Pattern SELECT_LIST_TOKEN = Pattern.compile("[(),]|\\w++");
+
+  private final String template;
+  private final String[] slotNames;
+  private int offset;
+  private int slotIndex;
+
+  private PositionalNames(String template, String[] slotNames) {
+    this.template = template;
+    this.slotNames = slotNames;
+  }
+
+  /**
+   * Fills the elements of {@code slotNames} that are empty.
+   *
+   * @param catalog returns the names of a schema, or of the default one for an empty string
+   */
+  static void resolveSlots(
+      String template, String[] slotNames, Function<String, SchemaNames> catalog) {
+    new PositionalNames(template, slotNames).resolveInserts(catalog);
+    new PositionalNames(template, slotNames).resolveArguments(catalog);
+  }
+
+  private void resolveInserts(Function<String, SchemaNames> catalog) {
+    for (Matcher head = INSERT_HEAD.matcher(template); head.find(offset); ) {
+      IntFunction<String> names;
+      if (head.group("columns") == null) {
+        names =
+            lookUpNames(
+                catalog
+                    .apply(getName(head, "schema"))
+                    .columnsByTable()
+                    .get(getName(head, "owner")));
+      } else {
+        String[] columns = head.group("columns").split(",", -1);
+        names = index -> index < columns.length ? columns[index] : "";
+      }
+      skipTo(head.end());
+      resolveList(names, head.group("query") == null ? 1 : 0);
+    }
+  }
+
+  private void resolveArguments(Function<String, SchemaNames> catalog) {
+    for (Matcher head = ROUTINE_HEAD.matcher(template); head.find(offset); ) {
+      skipTo(head.end());
+      var routines = catalog.apply(getName(head, "schema")).parametersByRoutine();
+      Map<Integer, String> parameters =
+          routines == null ? null : routines.get(getName(head, "owner"));
+      if (routines == null ? head.group("call") != null : parameters != null) {
+        resolveList(lookUpNames(parameters), 1);
+      }
+    }
+  }
+
+  private static String getName(Matcher head, String group) {
+    return Objects.requireNonNullElse(head.group(group), "").toLowerCase(Locale.ROOT);
+  }
+
+  private static IntFunction<String> lookUpNames(@Nullable Map<Integer, String> namesByIndex) {
+    return index -> namesByIndex == null ? UNKNOWN_NAME : namesByIndex.getOrDefault(index, "");
+  }
+
+  private void skipTo(int end) {
+    for (; offset < end; offset++) {
+      slotIndex += template.charAt(offset) == '?' ? 1 : 0;
+    }
+  }
+
+  /** Reads a select list if {@code itemDepth} is 0, and parenthesized rows if it is 1. */
+  private void resolveList(IntFunction<String> names, int itemDepth) {
+    int itemIndex = 0;
+    for (int depth = 0; offset < template.length() && depth >= 0; offset++) {
+      char character = template.charAt(offset);
+      if (depth == 0 && (itemDepth == 0 ? endsSelectList() : " ,(".indexOf(character) < 0)) {
+        return;
+      } else if (character == '(') {
+        itemIndex = ++depth == itemDepth ? 0 : itemIndex;
+      } else if (character == ')') {
+        depth--;
+      } else if (character == ',' && depth == itemDepth) {
+        itemIndex++;
+      } else if (character == '?') {
+        if (slotIndex < slotNames.length && slotNames[slotIndex].isEmpty()) {
+          slotNames[slotIndex] = names.apply(itemIndex);
+        }
+        slotIndex++;
+      }
+    }
+  }
+
+  private boolean endsSelectList() {
+    return Stream.of(";", " from ", " where ", " on ")
+        .anyMatch(end -> template.regionMatches(true, offset, end, 0, end.length()));
+  }
+
+  /**
+   * Returns, for each item of the outermost select or RETURNING list, its first word that {@code
+   * filter} accepts, or an empty string. The words of a condition do not count.
+   */
+  static List<String> listOutputNames(String template, Predicate<String> filter) {
+    List<String> names = new ArrayList<>();
+    int depth = 0;
+    int index = -1;
+    boolean inList = false;
+    boolean inCondition = false;
+    for (Matcher token = SELECT_LIST_TOKEN.matcher(template); token.find(); ) {
+      String word = token.group().toLowerCase(Locale.ROOT);
+      switch (word) {
+        case "(" -> depth++;
+        case ")" -> depth--;
+        case "select", "returning", "," -> {
+          if (depth == 0 && (inList || !word.equals(","))) {
+            // The branches of a union share their items.
+            if (word.equals("returning")) {
+              names.clear();
+            }
+            index = word.equals(",") ? index + 1 : 0;
+            if (index == names.size()) {
+              names.add("");
+            }
+            inList = true;
+            inCondition = false;
+          }
+        }
+        case "from", "where" -> {
+          inList &= depth > 0;
+          inCondition = true;
+        }
+        case "when" -> inCondition = true;
+        case "then" -> inCondition = false;
+        default -> {
+          if (inList && !inCondition && names.get(index).isEmpty() && filter.test(token.group())) {
+            names.set(index, token.group());
+          }
+        }
+      }
+    }
+    return names;
+  }
+}

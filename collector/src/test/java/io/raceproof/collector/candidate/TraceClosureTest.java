@@ -1,0 +1,94 @@
+package io.raceproof.collector.candidate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.collector.simulation.TraceBuilder;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraceClosureTest {
+  private static final long MESSAGE_ID = 7;
+  private static final long PUBLISHER_ID = 1;
+
+  private final TraceClosure closure =
+      new TraceClosure(
+          new Witness(
+              Signature.of(0, 1, 2),
+              0,
+              Anomaly.NONE,
+              0,
+              new EventId(PUBLISHER_ID, StepPath.of(1)),
+              new EventId(PUBLISHER_ID, StepPath.of(2)),
+              List.of(),
+              0,
+              0));
+
+  @ParameterizedTest
+  @CsvSource({"5, 6, 0", "23, 24, 0", "24, 24, 1"})
+  void includesEveryDeliveryOrNamesTheOmission(
+      int deliveryCount, int traceCount, int omissionCount) {
+    addMessage(PUBLISHER_ID, EventKind.COMMAND, "publisher", MESSAGE_ID);
+    for (long index = 0; index < deliveryCount; index++) {
+      addMessage(100 + index, EventKind.ENTRY, "subscriber", MESSAGE_ID);
+    }
+
+    assertThat(closure.listRequiredTraces()).hasSize(traceCount);
+    assertThat(closure.listOmissions()).hasSize(omissionCount);
+  }
+
+  @Test
+  void includesEachConsumerOfARepublishedMessage() {
+    addMessage(PUBLISHER_ID, EventKind.COMMAND, "publisher", MESSAGE_ID);
+    addMessage(2, EventKind.COMMAND, "publisher", MESSAGE_ID);
+    addMessage(3, EventKind.ENTRY, "billing", MESSAGE_ID);
+
+    addMessage(5, EventKind.ENTRY, "shipping", MESSAGE_ID);
+    addMessage(6, EventKind.COMMAND, "publisher", MESSAGE_ID);
+
+    assertThat(closure.listRequiredTraces()).extracting(Trace::traceId).contains(3L, 5L);
+  }
+
+  @Test
+  void namesMessagesPastTheLimit() {
+    Event[] publishes = new Event[65];
+    Arrays.setAll(
+        publishes,
+        index -> createEvent(PUBLISHER_ID, index, EventKind.COMMAND, "publisher", index));
+    closure.addEvents(List.of(publishes));
+
+    assertThat(closure.listOmissions()).containsExactly("the messages after the first 64");
+  }
+
+  private void addMessage(long traceId, EventKind kind, String service, long messageId) {
+    closure.addEvents(List.of(createEvent(traceId, 0, kind, service, messageId)));
+  }
+
+  /** The event starts {@code traceId} seconds after the epoch. */
+  private static Event createEvent(
+      long traceId, int step, EventKind kind, String service, long messageId) {
+    long micros = traceId * 1_000_000;
+    return new TraceBuilder(traceId, micros, "orders")
+        .createEvent(
+            kind,
+            new TraceBuilder.Step(
+                new Origin(1, service, service, ""), Label.of(step), micros, micros),
+            Bytes.EMPTY,
+            List.of(),
+            List.of(new MessageLink(messageId, 0)));
+  }
+}

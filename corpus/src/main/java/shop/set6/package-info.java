@@ -1,0 +1,2 @@
+/** Set 6: correct designs with non-serializable outcomes, and bugs behind partial fixes. */
+package shop.set6;
