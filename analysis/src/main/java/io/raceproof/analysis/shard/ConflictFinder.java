@@ -5,6 +5,7 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -278,8 +279,10 @@ final class ConflictFinder {
         || (isQueueOperation(left.access()) && isQueueOperation(right.access()));
   }
 
+  /** Whether an access of another type precedes the participant's own, on any field. */
   private static boolean hasCheck(Participant participant) {
-    return participant.first().type() != participant.access().type();
+    Set<AccessType> types = participant.earlierTypes();
+    return types.size() > (types.contains(participant.access().type()) ? 1 : 0);
   }
 
   /** An access by a root entry is the pop that delivered its message. */

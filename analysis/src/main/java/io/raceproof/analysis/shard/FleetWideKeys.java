@@ -37,6 +37,6 @@ final class FleetWideKeys {
   }
 
   private static boolean isUncheckedWrite(Participant participant) {
-    return participant.isWrite() && participant.first().type() != AccessType.READ;
+    return participant.isWrite() && !participant.earlierTypes().contains(AccessType.READ);
   }
 }

@@ -1,8 +1,10 @@
 package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param index the position of {@code access} in the {@link AccessLog}
  * @param first the earliest of the accesses
  * @param basis the latest read before {@code access}, preferring a read of the same field
+ * @param earlierTypes the types of the accesses before {@code access}
  * @param pathId hash of the set of the accesses' code ids and types, and of whether the key was
  *     absent
  * @param variantId equal for accesses that are interchangeable in a class, of which pruning keeps
@@ -23,6 +26,7 @@ record Participant(
     AccessRecord access,
     AccessRecord first,
     @Nullable AccessRecord basis,
+    Set<AccessType> earlierTypes,
     long pathId,
     long variantId,
     List<AccessRecord> laterWrites) {

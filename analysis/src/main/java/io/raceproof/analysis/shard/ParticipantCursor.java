@@ -5,7 +5,9 @@ import static io.raceproof.analysis.shard.AccessLog.NONE;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -20,6 +22,7 @@ final class ParticipantCursor {
   private final long[] stepHashes = new long[2 * MAX_NEIGHBOR_COUNT + 1];
   private final long[] laterWriteIndexes = new long[2 * MAX_NEIGHBOR_COUNT];
   private final long[] concurrentIndexes = new long[MAX_NEIGHBOR_COUNT];
+  private final EnumSet<AccessType> earlierTypes = EnumSet.noneOf(AccessType.class);
   private int stepCount;
   private int laterWriteCount;
   private int concurrentCount;
@@ -37,6 +40,7 @@ final class ParticipantCursor {
     index = newIndex;
     firstIndex = newIndex;
     basisIndex = NONE;
+    earlierTypes.clear();
     stepCount = 0;
     laterWriteCount = 0;
     concurrentCount = 0;
@@ -64,7 +68,14 @@ final class ParticipantCursor {
       laterWrites[offset] = log.getAccess(laterWriteIndexes[offset]);
     }
     return new Participant(
-        index, access, first, basis, getPathId(), getVariantId(), List.of(laterWrites));
+        index,
+        access,
+        first,
+        basis,
+        earlierTypes.clone(),
+        getPathId(),
+        getVariantId(),
+        List.of(laterWrites));
   }
 
   long getIndex() {
@@ -120,6 +131,7 @@ final class ParticipantCursor {
     SiteOperation operation = log.getOperation(neighborIndex);
     switch (log.compareLabels(neighborIndex, index)) {
       case BEFORE -> {
+        earlierTypes.add(operation.type);
         addStep(operation);
         if (log.getStartMicros(neighborIndex) <= log.getStartMicros(firstIndex)) {
           firstIndex = neighborIndex;

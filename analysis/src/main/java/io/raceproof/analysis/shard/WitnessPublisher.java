@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns selected conflicts into witnesses. A conflict whose values no recorded write explains is
@@ -28,7 +29,8 @@ final class WitnessPublisher {
       long classId,
       Anomaly anomaly,
       Conflict conflict,
-      long occurrenceCount) {}
+      long occurrenceCount,
+      @Nullable PruningLimit limit) {}
 
   private final AccessLog log;
   private final ParticipantCursor cursor;
@@ -48,7 +50,9 @@ final class WitnessPublisher {
 
   void publishWitness(Selection selection) {
     Witness witness = createWitness(selection);
-    if (witness.missingEvidence().isEmpty() || deferred.size() == MAX_DEFERRED_COUNT) {
+    if (witness.missingEvidence().isEmpty()
+        || selection.limit != null
+        || deferred.size() == MAX_DEFERRED_COUNT) {
       listener.onWitness(witness, selection.occurrenceCount);
     } else {
       deferred.addLast(selection);
@@ -136,6 +140,10 @@ final class WitnessPublisher {
         Stream.concat(relatedTraceIds.stream(), checkTraceIds.stream()).distinct().toList(),
         conflict.getStartMicros(),
         conflict.getEndMicros(),
-        Stream.ofNullable(history.findMissingEvidence()).toList());
+        Stream.ofNullable(
+                selection.limit == null
+                    ? history.findMissingEvidence()
+                    : selection.limit.toEvidence())
+            .toList());
   }
 }

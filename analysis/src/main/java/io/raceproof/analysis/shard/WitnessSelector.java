@@ -16,17 +16,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class WitnessSelector {
   /**
-   * Per signature, for conflicts with an anomaly and again for those without. Further classes are
-   * merged.
+   * Bounds the memory of one signature, for conflicts with an anomaly and again for those without.
+   * Further classes are merged, and make the signature incomplete.
    */
-  static final int MAX_CLASS_COUNT = 48;
+  static final int MAX_CLASS_COUNT = 1024;
 
   private static final long INTERVAL_MICROS = 1_000_000;
   private static final long SAFE_MARGIN_MICROS = 20_000;
   private static final long MARGIN_WEIGHT = 100;
   private static final long IDLE_MICROS = 60_000_000;
 
-  private record ClassKey(Signature signature, long classId, Anomaly anomaly) {
+  private record ClassKey(
+      Signature signature, long classId, Anomaly anomaly, @Nullable PruningLimit limit) {
+    ClassKey(Signature signature, long classId, Anomaly anomaly) {
+      this(signature, classId, anomaly, null);
+    }
+
     Quota getQuota() {
       return new Quota(signature, anomaly != Anomaly.NONE);
     }
@@ -53,20 +58,29 @@ final class WitnessSelector {
   }
 
   void addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
-    ClassKey key =
-        fleetWideKeys.addConflict(conflict)
-            ? new ClassKey(
-                Signature.of(conflict.later().access().patternId(), 0, 0), 0, Anomaly.NONE)
-            : new ClassKey(
-                profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
-    ClassState state = classes.get(key);
-    if (state == null) {
-      boolean full = classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT;
-      state =
-          classes.computeIfAbsent(
-              full ? new ClassKey(key.signature, kind.name().hashCode(), anomaly) : key,
-              this::createState);
+    if (fleetWideKeys.addConflict(conflict)) {
+      Signature merged = Signature.of(conflict.later().access().patternId(), 0, 0);
+      addToClass(new ClassKey(merged, 0, Anomaly.NONE), conflict, occurrenceCount);
+      markIncomplete(merged, conflict, PruningLimit.WRITER_COUNT);
+      return;
     }
+    ClassKey key =
+        new ClassKey(profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
+    if (!classes.containsKey(key)
+        && classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT) {
+      markIncomplete(key.signature, conflict, PruningLimit.CLASS_COUNT);
+      key = new ClassKey(key.signature, kind.name().hashCode(), anomaly);
+    }
+    addToClass(key, conflict, occurrenceCount);
+  }
+
+  /** Each limit has its own class, so that no replay of another class closes the finding. */
+  private void markIncomplete(Signature signature, Conflict conflict, PruningLimit limit) {
+    addToClass(new ClassKey(signature, limit.name().hashCode(), Anomaly.NONE, limit), conflict, 0);
+  }
+
+  private void addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
+    ClassState state = classes.computeIfAbsent(key, this::createState);
     state.occurrenceCount += occurrenceCount;
     long cost = estimateCost(conflict);
     if (state.best == null || cost <= state.bestCost) {
@@ -84,7 +98,12 @@ final class WitnessSelector {
       if (state.best != null && micros >= state.dueMicros) {
         publisher.publishWitness(
             new WitnessPublisher.Selection(
-                key.signature, key.classId, key.anomaly, state.best, state.occurrenceCount));
+                key.signature,
+                key.classId,
+                key.anomaly,
+                state.best,
+                state.occurrenceCount,
+                key.limit));
         state.best = null;
         state.occurrenceCount = 0;
         state.dueMicros = micros + INTERVAL_MICROS;

@@ -1,6 +1,7 @@
 package io.raceproof.analysis.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.raceproof.analysis.shard.AccessHistory.Request;
 import io.raceproof.protocol.batch.AccessRecord;
@@ -18,8 +19,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the shard with a reference that enumerates all pairs and shares no code with it. */
 class PruningTest {
@@ -34,6 +39,24 @@ class PruningTest {
   private record Variant(AccessSite site, Set<Long> siteIds) {}
 
   private record PairClass(Variant earlier, Variant later) {}
+
+  /** Each of these histories has more than 48 classes in one signature. */
+  @ParameterizedTest
+  @ValueSource(longs = {248, 1542, 2068, 3381, 3516, 3758, 4424, 4611, 5217, 5707})
+  void keepsEveryClassOfALargeSignature(long seed) {
+    keepsEveryClassAndOverwrittenReadOfTheReference(seed);
+  }
+
+  /** Runs the seeds below the system property {@code pruning.seedCount}. */
+  @Test
+  void keepsEveryClassOfConsecutiveSeeds() {
+    LongStream.range(0, Long.getLong("pruning.seedCount", 10))
+        .forEach(
+            seed ->
+                assertThatCode(() -> keepsEveryClassAndOverwrittenReadOfTheReference(seed))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
+  }
 
   @Property(tries = 150)
   void keepsEveryClassAndOverwrittenReadOfTheReference(@ForAll long seed) {

@@ -104,7 +104,7 @@ final class CandidateAdvice {
       case UNRECORDED_WRITE ->
           "A program without the agent changed this key. Attach the agent to every service that writes it.";
       case EVICTED ->
-          "The events were deleted before their analysis. Add collectors if analysis stays behind.";
+          "Events were dropped before their analysis, at the limit that the reason names. Add collectors if analysis stays behind.";
     };
   }
 }

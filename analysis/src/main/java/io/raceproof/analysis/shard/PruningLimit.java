@@ -1,0 +1,25 @@
+package io.raceproof.analysis.shard;
+
+import io.raceproof.protocol.witness.MissingEvidence;
+
+/** A limit past which pruning may drop a race. A witness that names one is incomplete. */
+enum PruningLimit {
+  CLASS_COUNT(
+      "the signature has more than "
+          + WitnessSelector.MAX_CLASS_COUNT
+          + " classes, so the others are only sampled"),
+  WRITER_COUNT(
+      "more than "
+          + FleetWideKeys.MAX_SITE_COUNT
+          + " sites write the key without reading it, so their conflicts are only sampled");
+
+  private final String detail;
+
+  PruningLimit(String detail) {
+    this.detail = detail;
+  }
+
+  MissingEvidence toEvidence() {
+    return new MissingEvidence(MissingEvidence.Cause.EVICTED, 0, -1, -1, detail);
+  }
+}
