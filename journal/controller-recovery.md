@@ -35,9 +35,8 @@ The leader must be among the peers because only it knows of an entry that the re
 yet committed. The term floor keeps a deposed, paused leader from committing with a voter that forgot the newer term.
 
 The price: with three controllers, one down and a second restarted, there is no leader until the first returns or an operator
-overrides. Plain Raft would carry on, and would be wrong exactly when the restarted disk is stale. One gap remains with five
-or more voters: a vote that only an unreachable candidate has seen can be cast again in the same term, if that election
-outlasts the voter's whole restart on a lost disk. With three voters the quorum is always both peers.
+overrides. Plain Raft would carry on, and would be wrong exactly when the restarted disk is stale. With five or more voters, a restarted
+one also waits until every earlier election has ended: see [bug-L5.md](bug-L5.md).
 
 ## What failed
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,19 @@ public final class Controller implements Closeable {
         : raft.handlePeerRequest(method, request);
   }
 
-  /** Whether this controller has caught up with the others' log and blobs since its start. */
-  public boolean isRecovered() throws IOException {
-    return raft.getStatus().recovered() && blobs.isRecovered();
+  /**
+   * Returns why this controller has not caught up with the others' log and blobs since its start.
+   */
+  public Optional<String> findRecoveryProblem() {
+    return raft.isStateRecovered()
+        ? blobs.findRecoveryProblem()
+        : Optional.of("it has not applied their log yet");
+  }
+
+  /** Continues without the log entries and blobs that only unreachable voters hold. */
+  public void acceptDataLoss() throws IOException {
+    raft.overrideRecovery();
+    blobs.acceptDataLoss();
   }
 
   public boolean isLeader() {
@@ -139,6 +150,11 @@ public final class Controller implements Closeable {
     @Override
     public VoterStatus getStatus() throws IOException {
       return raft.getStatus();
+    }
+
+    @Override
+    public boolean isStateRecovered() {
+      return raft.isStateRecovered();
     }
 
     @Override

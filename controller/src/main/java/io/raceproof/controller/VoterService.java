@@ -21,20 +21,34 @@ final class VoterService implements ControllerGroup {
 
   @Override
   public void addController(String nodeId, String apiUrl) throws IOException {
+    Voter added = new Voter(nodeId, apiUrl);
+    // The first copy precedes the vote, so that a failure leaves the group as it was. The second
+    // covers the blobs that were stored meanwhile.
+    blobs.awaitRepair(List.of(added), 1);
     raft.changeVoters(
         voters ->
             voters.stream().anyMatch(voter -> voter.id().equals(nodeId))
                 ? voters
-                : Stream.concat(voters.stream(), Stream.of(new Voter(nodeId, apiUrl))).toList());
+                : Stream.concat(voters.stream(), Stream.of(added)).toList());
+    blobs.awaitRepair(List.of(added), 1);
+  }
+
+  @Override
+  public List<String> listControllerIds() throws IOException {
+    raft.awaitReadIndex();
+    return raft.getStatus().voters().stream().map(Voter::id).toList();
   }
 
   @Override
   public void removeController(String nodeId) throws IOException {
+    if (!listControllerIds().contains(nodeId)) {
+      return;
+    }
     UnaryOperator<List<Voter>> removal =
         voters -> voters.stream().filter(voter -> !voter.id().equals(nodeId)).toList();
     List<Voter> remaining = removal.apply(raft.getStatus().voters());
     if (!remaining.isEmpty()) {
-      blobs.awaitRepair(remaining);
+      blobs.awaitRepair(remaining, remaining.size() / 2 + 1);
     }
     raft.changeVoters(removal);
   }

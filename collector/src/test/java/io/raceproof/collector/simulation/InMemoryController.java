@@ -95,6 +95,11 @@ public final class InMemoryController
   }
 
   @Override
+  public boolean isVerified(BlobId id) {
+    return true;
+  }
+
+  @Override
   public byte[] readBlob(BlobId id) {
     throw new UnsupportedOperationException();
   }

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,9 @@ public final class BlobDirectory implements BlobStore {
 
   /** For each stored blob, the consecutive scans since its last write that found no reference. */
   private final Map<BlobId, Integer> unreferencedScanCounts = new HashMap<>();
+
+  /** The blobs whose content this process wrote or last read with a matching checksum. */
+  private final Set<BlobId> verifiedIds = new HashSet<>();
 
   public BlobDirectory(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -49,6 +53,7 @@ public final class BlobDirectory implements BlobStore {
       synchronized (this) {
         Files.move(temporary, getPath(id), StandardCopyOption.ATOMIC_MOVE);
         unreferencedScanCounts.put(id, 0);
+        verifiedIds.add(id);
       }
     } finally {
       Files.deleteIfExists(temporary);
@@ -68,15 +73,30 @@ public final class BlobDirectory implements BlobStore {
         Files.delete(getPath(id));
         throw new NoSuchFileException(getPath(id).toString(), null, "checksum mismatch");
       }
-      return content;
-    } catch (NoSuchFileException e) {
       synchronized (this) {
-        unreferencedScanCounts.remove(id);
+        if (unreferencedScanCounts.containsKey(id)) {
+          verifiedIds.add(id);
+        }
+      }
+      return content;
+    } catch (IOException e) {
+      synchronized (this) {
+        verifiedIds.remove(id);
+        // Any other error may be temporary, so it does not make the blob count as lost.
+        if (e instanceof NoSuchFileException) {
+          unreferencedScanCounts.remove(id);
+        }
       }
       throw e;
     }
   }
 
+  @Override
+  public synchronized boolean isVerified(BlobId id) {
+    return verifiedIds.contains(id);
+  }
+
+  /** Whether a file has the name of {@code id}. Its content may be corrupt. */
   synchronized boolean containsBlob(BlobId id) {
     return unreferencedScanCounts.containsKey(id);
   }
@@ -97,6 +117,7 @@ public final class BlobDirectory implements BlobStore {
     if (unreferencedScanCounts.getOrDefault(id, 0) > 0) {
       Files.deleteIfExists(getPath(id));
       unreferencedScanCounts.remove(id);
+      verifiedIds.remove(id);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.raceproof.controller.blob;
 
 import java.io.IOException;
+import java.util.Set;
 
 /** Immutable content by its address. Calls block, so callers must not hold the state's lock. */
 public interface BlobStore {
@@ -8,4 +9,12 @@ public interface BlobStore {
   BlobId storeBlob(byte[] content) throws IOException;
 
   byte[] readBlob(BlobId id) throws IOException;
+
+  /** Whether this node has a copy of {@code id} whose checksum matched. Does not block. */
+  boolean isVerified(BlobId id);
+
+  /** Returns the referenced blobs of which no controller has a copy. Does not block. */
+  default Set<BlobId> getLostBlobs() {
+    return Set.of();
+  }
 }

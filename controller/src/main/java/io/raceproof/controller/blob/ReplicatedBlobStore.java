@@ -8,10 +8,12 @@ import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -21,8 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates blobs outside the Raft log. A majority of voters holds a blob before a command refers
@@ -35,7 +36,6 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   /** Protects a blob between its write and the commit. Unlike time, scans stop in a pause. */
   static final int SCANS_BEFORE_DELETION = 30;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedBlobStore.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(1);
   private static final byte[] EMPTY = new byte[0];
@@ -45,11 +45,21 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   private final PeerTransport transport;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("blob-transfer", task));
-  private volatile boolean recovered;
+  private final BlobRepair repair;
+  private volatile Set<BlobId> lostIds = Set.of();
+
+  /** Null once this controller has had a verified copy of every blob that any voter has. */
+  private volatile @Nullable String recoveryProblem = "it has not verified its blobs yet";
+
+  /** Asks a controller to verify its files of {@code ids}, and to fetch the others. */
+  private record RepairRequest(List<Voter> sources, List<BlobId> ids) {}
 
   /** What the store needs from the Raft group and its state. */
   public interface Group {
     VoterStatus getStatus() throws IOException;
+
+    /** Whether the local state reflects every entry that was committed before this node started. */
+    boolean isStateRecovered();
 
     /** Returns the blobs that the local state refers to. */
     Set<BlobId> listReferences();
@@ -62,6 +72,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     this.local = local;
     this.group = group;
     this.transport = transport;
+    repair = new BlobRepair(local, this::callVoter);
   }
 
   @Override
@@ -75,21 +86,77 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   public byte[] readBlob(BlobId id) throws IOException {
     try {
       return local.readBlob(id);
-    } catch (NoSuchFileException missing) {
+    } catch (IOException unreadable) {
       return callVoters(group.getStatus().voters(), 1, PeerMethod.READ_BLOB, Json.encodeValue(id));
     }
   }
 
-  /**
-   * Whether this controller has, since its start, fetched every blob that its peers could supply.
-   */
-  public boolean isRecovered() {
-    return recovered;
+  @Override
+  public boolean isVerified(BlobId id) {
+    return local.isVerified(id);
   }
 
-  /** Returns once a majority of {@code voters} has fetched its missing blobs. */
-  public void awaitRepair(List<Voter> voters) throws IOException {
-    callVoters(voters, voters.size() / 2 + 1, PeerMethod.REPAIR_BLOBS, EMPTY);
+  @Override
+  public Set<BlobId> getLostBlobs() {
+    return lostIds;
+  }
+
+  /**
+   * Whether this controller has, since its start, had a verified copy of every blob that is not
+   * lost.
+   */
+  public boolean isRecovered() {
+    return recoveryProblem == null;
+  }
+
+  public Optional<String> findRecoveryProblem() {
+    return Optional.ofNullable(recoveryProblem);
+  }
+
+  /** Gives up the blobs that only the voters which are unreachable now may hold. */
+  public void acceptDataLoss() throws IOException {
+    repair.abandonUnreachable(omitSelf(group.getStatus().voters()));
+  }
+
+  /**
+   * Returns once {@code holderCount} of {@code voters} have verified their copies of every blob
+   * that is not lost. Only the leader may call this.
+   */
+  public void awaitRepair(List<Voter> voters, int holderCount) throws IOException {
+    group.awaitReadIndex();
+    VoterStatus status = group.getStatus();
+    Set<BlobId> ids = new HashSet<>(group.listReferences());
+    ids.forEach(repair::verifyBlob);
+    BlobRepair.Result result = repair.repairBlobs(ids, omitSelf(status.voters()));
+    try {
+      result.requireResolved(status.id());
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage()
+              + ". Start the missing controller. If its disk is lost, run `raceproof nodes recover"
+              + " --accept-data-loss` against each other controller",
+          e);
+    }
+    ids.removeAll(result.lostIds());
+    collectReplies(
+        voters,
+        holderCount,
+        PeerMethod.REPAIR_BLOBS,
+        voter -> requestRepair(voter, status.voters(), ids));
+  }
+
+  private byte[] requestRepair(Voter voter, List<Voter> sources, Set<BlobId> ids)
+      throws IOException {
+    for (List<BlobId> chunk : BlobRepair.splitIds(ids)) {
+      callVoter(
+          voter, PeerMethod.REPAIR_BLOBS, Json.encodeValue(new RepairRequest(sources, chunk)));
+      Set<BlobId> missingIds = new HashSet<>(chunk);
+      missingIds.removeAll(repair.selectStored(voter, chunk));
+      if (!missingIds.isEmpty() && !Collections.disjoint(missingIds, group.listReferences())) {
+        throw new IOException(voter.id() + " did not fetch " + missingIds.size() + " blobs");
+      }
+    }
+    return EMPTY;
   }
 
   public byte[] handleRequest(PeerMethod method, byte[] request) throws IOException {
@@ -102,23 +169,35 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
         yield filterIds(request, Predicate.not(group.listReferences()::contains));
       }
       case REPAIR_BLOBS -> {
-        fetchMissing(group.listReferences());
+        RepairRequest decoded = Json.decodeValue(request, RepairRequest.class);
+        decoded.ids().forEach(repair::verifyBlob);
+        repair
+            .repairBlobs(decoded.ids(), omitSelf(decoded.sources()))
+            .requireResolved(group.getStatus().id());
         yield EMPTY;
       }
       default -> throw new IllegalArgumentException(method + " is not a blob method");
     };
   }
 
-  /** Fetches missing blobs and deletes unreferenced ones. */
+  /** Verifies blobs, fetches missing and corrupt ones, and deletes unreferenced ones. */
   public void runMaintenance() throws IOException {
-    VoterStatus status = group.getStatus();
-    if (!status.recovered()) {
+    if (!group.isStateRecovered()) {
       return;
     }
+    VoterStatus status = group.getStatus();
     Set<BlobId> referenced = group.listReferences();
     try {
-      fetchMissing(referenced);
-      recovered = true;
+      repair.scrubBlobs(referenced);
+      BlobRepair.Result result = repair.repairBlobs(referenced, omitSelf(status.voters()));
+      lostIds = Set.copyOf(result.lostIds());
+      result.requireResolved(status.id());
+      recoveryProblem = null;
+    } catch (IOException e) {
+      if (!isRecovered()) {
+        recoveryProblem = e.getMessage();
+      }
+      throw e;
     } finally {
       // Deletion must run even if a full disk has failed the repair.
       List<BlobId> unreferenced = local.scanUnreferenced(referenced, SCANS_BEFORE_DELETION);
@@ -136,23 +215,9 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     }
   }
 
-  private synchronized void fetchMissing(Set<BlobId> referenced) throws IOException {
-    for (Voter voter : group.getStatus().voters()) {
-      List<BlobId> missing = referenced.stream().filter(id -> !local.containsBlob(id)).toList();
-      if (missing.isEmpty()) {
-        return;
-      }
-      byte[] available;
-      try {
-        available = callVoter(voter, PeerMethod.SELECT_STORED_BLOBS, Json.encodeValue(missing));
-      } catch (IOException e) {
-        LOG.debug("Voter {} did not list its blobs", voter.id(), e);
-        continue;
-      }
-      for (BlobId id : Json.decodeValue(available, BlobId[].class)) {
-        local.storeBlob(callVoter(voter, PeerMethod.READ_BLOB, Json.encodeValue(id)));
-      }
-    }
+  private List<Voter> omitSelf(List<Voter> voters) throws IOException {
+    String nodeId = group.getStatus().id();
+    return voters.stream().filter(voter -> !voter.id().equals(nodeId)).toList();
   }
 
   private static byte[] filterIds(byte[] request, Predicate<BlobId> predicate) {
@@ -160,14 +225,21 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
         Stream.of(Json.decodeValue(request, BlobId[].class)).filter(predicate).toList());
   }
 
-  /** Calls all voters in parallel, and returns the reply that completes {@code replyCount}. */
   private byte[] callVoters(List<Voter> voters, int replyCount, PeerMethod method, byte[] request)
       throws IOException {
+    return collectReplies(voters, replyCount, method, voter -> callVoter(voter, method, request));
+  }
+
+  private interface VoterCall {
+    byte[] call(Voter voter) throws IOException;
+  }
+
+  /** Calls all voters in parallel, and returns the reply that completes {@code replyCount}. */
+  private byte[] collectReplies(
+      List<Voter> voters, int replyCount, PeerMethod method, VoterCall call) throws IOException {
     CompletionService<byte[]> replies = new ExecutorCompletionService<>(threads);
     List<Future<byte[]>> calls =
-        voters.stream()
-            .map(voter -> replies.submit(() -> callVoter(voter, method, request)))
-            .toList();
+        voters.stream().map(voter -> replies.submit(() -> call.call(voter))).toList();
     List<String> failures = new ArrayList<>();
     for (int finishedCount = 1; finishedCount <= calls.size(); finishedCount++) {
       try {
@@ -187,11 +259,11 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   }
 
   private byte[] callVoter(Voter voter, PeerMethod method, byte[] request) throws IOException {
-    boolean repair = method == PeerMethod.REPAIR_BLOBS || method == PeerMethod.READ_BLOB;
+    boolean transfer = method == PeerMethod.REPAIR_BLOBS || method == PeerMethod.READ_BLOB;
     return voter.id().equals(group.getStatus().id())
         ? handleRequest(method, request)
         : transport.sendRequest(
-            voter.address(), method, request, repair ? REPAIR_TIMEOUT : REQUEST_TIMEOUT);
+            voter.address(), method, request, transfer ? REPAIR_TIMEOUT : REQUEST_TIMEOUT);
   }
 
   @Override

@@ -96,6 +96,11 @@ public final class RaftNode implements Consensus, Closeable {
     return requireReplica().getStatus();
   }
 
+  /** Whether the state reflects every entry that was committed before this node started. */
+  public boolean isStateRecovered() {
+    return replica.isStateRecovered();
+  }
+
   /** Changes the group's members. A new voter must be running; it catches up before it votes. */
   public synchronized void changeVoters(UnaryOperator<List<Voter>> change) throws IOException {
     List<Voter> current = getStatus().voters();
@@ -128,13 +133,21 @@ public final class RaftNode implements Consensus, Closeable {
     if (replica.hasFailed()) {
       reopenReplica();
     } else if (!replica.getGate().isRecovered()) {
+
       List<VoterStatus> peers = fetchPeerStatuses();
+
       replica.getGate().updateFloor(replica.getStatus(), peers);
       if (replica.getGate().isRecovered()) {
         LOG.info("{} recovered at {}", settings.nodeId(), replica.getStatus().lastEntry());
       }
-    } else if (replica.isSnapshotDue()) {
-      replica.takeSnapshot();
+    } else {
+      replica
+          .getRpc()
+          .forgetRemovedVoters(
+              replica.getStatus().voters().stream().map(Voter::id).collect(Collectors.toSet()));
+      if (replica.isSnapshotDue()) {
+        replica.takeSnapshot();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.raceproof.controller.raft;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryGate {
   private final String nodeId;
+  private final BooleanSupplier haveEarlierElectionsEnded;
+
+  /**
+   * Whether the next statuses are requested after those elections: see {@link ElectionDeadline}.
+   */
+  private boolean electionsEnded;
+
   private @Nullable LogPosition logFloor;
   private long termFloor;
   private boolean recovered;
   private boolean overridden;
 
-  RecoveryGate(String nodeId) {
+  RecoveryGate(String nodeId, BooleanSupplier haveEarlierElectionsEnded) {
+    this.haveEarlierElectionsEnded = haveEarlierElectionsEnded;
     this.nodeId = nodeId;
+    electionsEnded = haveEarlierElectionsEnded.getAsBoolean();
   }
 
   /** Advances recovery with the statuses of the peers that answered one round of requests. */
@@ -44,6 +54,7 @@ final class RecoveryGate {
       termFloor = Math.max(termFloor, maxTerm);
       recovered = !local.lastEntry().isBehind(logFloor);
     }
+    electionsEnded = haveEarlierElectionsEnded.getAsBoolean();
   }
 
   /**
@@ -60,7 +71,8 @@ final class RecoveryGate {
       return !voters.isEmpty();
     }
     int majority = voters.size() / 2 + 1;
-    return responders.stream().filter(VoterStatus::recovered).count() > voters.size() - majority
+    return electionsEnded
+        && responders.stream().filter(VoterStatus::recovered).count() > voters.size() - majority
         && responders.stream().anyMatch(peer -> peer.leader() && peer.term() == maxTerm);
   }
 
@@ -71,6 +83,11 @@ final class RecoveryGate {
 
   synchronized boolean isRecovered() {
     return recovered;
+  }
+
+  /** Whether a state that has applied the log through {@code applied} reflects the log floor. */
+  synchronized boolean isFloorApplied(LogPosition applied) {
+    return recovered && logFloor != null && !applied.isBehind(logFloor);
   }
 
   synchronized void checkLeader(long leaderTerm) throws IOException {

@@ -52,6 +52,7 @@ final class Replica implements Closeable {
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
   private final RecoveryGate gate;
+
   private final TransportRpc rpc;
   private final StateMachineAdapter stateMachine;
   private final RaftServer server;
@@ -62,8 +63,9 @@ final class Replica implements Closeable {
   Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
     StorageRepair.repairEmptyFiles(settings.directory());
-    gate = new RecoveryGate(settings.nodeId());
-    rpc = new TransportRpc(settings.voters(), transport, gate);
+    ElectionDeadline elections = new ElectionDeadline(settings.electionTimeout(), System::nanoTime);
+    gate = new RecoveryGate(settings.nodeId(), elections::haveEarlierElectionsEnded);
+    rpc = new TransportRpc(settings.voters(), transport, gate, elections);
     stateMachine = new StateMachineAdapter(state);
     server =
         RaftServer.newBuilder()
@@ -116,6 +118,12 @@ final class Replica implements Closeable {
     return stateMachine.hasFailed() || !division.getInfo().isAlive();
   }
 
+  boolean isStateRecovered() {
+    TermIndex applied = stateMachine.getLastAppliedTermIndex();
+    return !hasFailed()
+        && gate.isFloorApplied(LogPosition.of(applied.getTerm(), applied.getIndex()));
+  }
+
   VoterStatus getStatus() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     if (last == null) {
@@ -163,6 +171,7 @@ final class Replica implements Closeable {
   }
 
   void setVoters(List<Voter> voters) throws IOException {
+    voters.forEach(rpc::replaceAddress);
     awaitReply(
         server.setConfigurationAsync(
             new SetConfigurationRequest(

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -40,18 +41,33 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private final PeerTransport transport;
   private final RecoveryGate gate;
+  private final ElectionDeadline elections;
+  private Set<String> knownVoterIds;
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-  TransportRpc(List<Voter> voters, PeerTransport transport, RecoveryGate gate) {
+  TransportRpc(
+      List<Voter> voters, PeerTransport transport, RecoveryGate gate, ElectionDeadline elections) {
+    this.elections = elections;
     this.transport = transport;
     this.gate = gate;
     voters.forEach(this::addVoter);
+    knownVoterIds = Set.copyOf(addresses.keySet());
   }
 
   /** The first address of an id wins, so configured addresses replace those stored in the log. */
   void addVoter(Voter voter) {
     addresses.putIfAbsent(voter.id(), voter.address());
+  }
+
+  void replaceAddress(Voter voter) {
+    addresses.put(voter.id(), voter.address());
+  }
+
+  /** Forgets the addresses of former voters, whose ids may return on other machines. */
+  synchronized void forgetRemovedVoters(Set<String> voterIds) {
+    knownVoterIds.stream().filter(id -> !voterIds.contains(id)).forEach(addresses::remove);
+    knownVoterIds = voterIds;
   }
 
   Map<String, String> getAddresses() {
@@ -107,6 +123,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(request);
+    if (!request.getPreVote()) {
+      elections.recordRequest(request.getCandidateTerm());
+    }
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             sendRequest(
@@ -114,6 +133,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 PeerMethod.REQUEST_VOTE,
                 request.toByteArray(),
                 REQUEST_TIMEOUT));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      elections.checkReply(request.getCandidateTerm());
+    }
     // Ratis ignores the vote of a peer that reports an empty log, so the only surviving log could
     // never win. The peer's gate has already made that vote safe.
     return reply.toBuilder().clearLastEntry().build();

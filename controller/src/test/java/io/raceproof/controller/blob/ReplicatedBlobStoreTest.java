@@ -38,6 +38,7 @@ class ReplicatedBlobStoreTest {
     final Set<BlobId> references = ConcurrentHashMap.newKeySet();
     final BlobDirectory local;
     final ReplicatedBlobStore store;
+    boolean stateRecovered = true;
 
     Replica(String id) throws IOException {
       this.id = id;
@@ -59,6 +60,11 @@ class ReplicatedBlobStoreTest {
     @Override
     public VoterStatus getStatus() {
       return new VoterStatus(id, true, id.equals("a"), 1, new LogPosition(1, 1), VOTERS);
+    }
+
+    @Override
+    public boolean isStateRecovered() {
+      return stateRecovered;
     }
 
     @Override
@@ -142,6 +148,91 @@ class ReplicatedBlobStoreTest {
     }
     leader.runScans(1);
     assertThat(directory.resolve("a")).isEmptyDirectory();
+  }
+
+  @Test
+  void emptyDiskIsNotRecoveredBeforeItsStateListsTheBlobs() throws IOException {
+    new Replica("a").local.storeBlob(CONTENT);
+    Replica follower = new Replica("b");
+    follower.stateRecovered = false;
+    follower.runScans(1);
+    assertThat(follower.store.isRecovered()).isFalse();
+
+    follower.references.add(ID);
+    follower.stateRecovered = true;
+    follower.runScans(1);
+    assertThat(follower.store.isRecovered()).isTrue();
+    assertThat(follower.local.readBlob(ID)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void blobIsLostOnlyIfEveryVoterAnswersThatItHasNoCopy() throws IOException {
+    Replica leader = new Replica("a");
+    new Replica("b");
+    leader.references.add(ID);
+    assertThatThrownBy(() -> leader.runScans(1)).hasMessageContaining("c did not answer");
+    assertThat(leader.store.isRecovered()).isFalse();
+    assertThat(leader.store.getLostBlobs()).isEmpty();
+
+    new Replica("c");
+    leader.runScans(1);
+    assertThat(leader.store.isRecovered()).isTrue();
+    assertThat(leader.store.getLostBlobs()).containsExactly(ID);
+  }
+
+  @Test
+  void corruptFilesAreReplacedWithoutARead() throws IOException {
+    for (String id : List.of("a", "b", "c")) {
+      new Replica(id).local.storeBlob(CONTENT);
+    }
+    corruptFile("a");
+    corruptFile("b");
+    Replica restarted = new Replica("b");
+    restarted.references.add(ID);
+    restarted.runScans(1);
+    assertThat(restarted.store.isRecovered()).isTrue();
+    assertThat(getFile("b")).hasBinaryContent(CONTENT);
+
+    corruptFile("b");
+    restarted.runScans(1);
+    assertThat(getFile("b")).hasBinaryContent(CONTENT);
+  }
+
+  @Test
+  void repairFailsWhileAStoppedVoterMayHoldTheOnlyCopy() throws IOException {
+    Replica leader = new Replica("a");
+    new Replica("b");
+    leader.references.add(ID);
+    List<Voter> remaining = VOTERS.subList(0, 2);
+    assertThatThrownBy(() -> leader.store.awaitRepair(remaining, 2))
+        .hasMessageContainingAll("no verified copy of 1 blobs", "--accept-data-loss");
+
+    leader.store.acceptDataLoss();
+    leader.store.awaitRepair(remaining, 2);
+
+    // The override ends when that voter returns.
+    new Replica("c").local.storeBlob(CONTENT);
+    leader.store.awaitRepair(remaining, 2);
+    assertThat(getFile("b")).hasBinaryContent(CONTENT);
+  }
+
+  @Test
+  void repairCopiesEveryBlobToANodeWhoseStateIsEmpty() throws IOException {
+    Replica leader = new Replica("a");
+    for (int index = 0; index <= BlobRepair.MAX_IDS_PER_REQUEST; index++) {
+      leader.references.add(leader.local.storeBlob(new byte[index]));
+    }
+    Replica joiner = new Replica("d");
+    leader.store.awaitRepair(List.of(new Voter("d", "d")), 1);
+    assertThat(leader.references).allMatch(joiner.local::isVerified);
+  }
+
+  private Path getFile(String voterId) {
+    return directory.resolve(voterId).resolve(ID.sha256() + "-" + ID.byteCount());
+  }
+
+  private void corruptFile(String voterId) throws IOException {
+    Files.write(getFile(voterId), new byte[] {1, 2, 4});
   }
 
   private byte[] sendRequest(String address, PeerMethod method, byte[] request) throws IOException {

@@ -26,6 +26,11 @@ final class InMemoryBlobStore implements BlobStore {
         .orElseThrow(() -> new NoSuchFileException(id.sha256()));
   }
 
+  @Override
+  public boolean isVerified(BlobId id) {
+    return contents.containsKey(id);
+  }
+
   void retainBlobs(Set<BlobId> ids) {
     contents.keySet().retainAll(ids);
   }

@@ -49,17 +49,27 @@ final class RaftCluster implements AutoCloseable {
 
   void startNodes(String... ids) throws IOException {
     for (String id : ids) {
-      states.put(id, new CommandList());
-      nodes.put(
-          id,
-          new RaftNode(
-              new RaftSettings(id, voters, directory.resolve(id), ELECTION_TIMEOUT),
-              (address, method, request, timeout) -> {
-                delayRequest(id, address, request);
-                return sendRequest(address, method, request, timeout);
-              },
-              states.get(id)));
+      startNode(id, id, voters);
     }
+  }
+
+  /** Starts a node whose list of voters omits it. The other methods name it by its address. */
+  void startJoiningNode(String id, String address) throws IOException {
+    startNode(id, address, voters.stream().filter(voter -> !voter.id().equals(id)).toList());
+  }
+
+  private void startNode(String id, String ownAddress, List<Voter> listedVoters)
+      throws IOException {
+    states.put(ownAddress, new CommandList());
+    nodes.put(
+        ownAddress,
+        new RaftNode(
+            new RaftSettings(id, listedVoters, directory.resolve(id), ELECTION_TIMEOUT),
+            (address, method, request, timeout) -> {
+              delayRequest(id, address, request);
+              return sendRequest(address, method, request, timeout);
+            },
+            states.get(ownAddress)));
   }
 
   void stopNodes(String... ids) throws IOException {

@@ -184,6 +184,23 @@ class RaftNodeTest {
     cluster.waitForCommands(IntStream.range(0, 60), "b", "c", "d");
   }
 
+  @Test
+  void removedIdCanReturnAtAnotherAddress() throws IOException {
+    cluster.stopNodes("c");
+    changeVoters(List.of(new Voter("a", "a"), new Voter("b", "b")));
+    cluster.eraseDisk("c");
+    cluster.startJoiningNode("c", "new-c");
+    changeVoters(List.of(new Voter("a", "a"), new Voter("b", "b"), new Voter("c", "new-c")));
+    cluster.waitForCommands(IntStream.range(0, 50), "new-c");
+  }
+
+  private void changeVoters(List<Voter> changed) {
+    await()
+        .atMost(RaftCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> cluster.findLeader().orElseThrow().changeVoters(voters -> changed));
+  }
+
   /**
    * Only a and b commit the second half. Then b returns on its old disk, beside c, while a is down.
    */

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +19,7 @@ class RecoveryGateTest {
       new VoterStatus("a", false, false, 0, LogPosition.EMPTY, VOTERS);
   private static final VoterStatus LEADER = new VoterStatus("b", true, true, 7, NEWEST, VOTERS);
 
-  private final RecoveryGate gate = new RecoveryGate("a");
+  private final RecoveryGate gate = new RecoveryGate("a", () -> true);
 
   @Test
   void rejectsOldLeadersRepeatedTermsAndCandidatesBehindTheFloor() throws IOException {
@@ -48,6 +51,46 @@ class RecoveryGateTest {
             LEADER, createFollower("c"), new VoterStatus("d", false, false, 7, NEWEST, VOTERS)));
 
     assertThatThrownBy(() -> gate.checkLeader(7)).hasMessageContaining("waiting to compare logs");
+  }
+
+  @Test
+  void appendedLogIsNotYetAnAppliedState() {
+    VoterStatus caughtUp = new VoterStatus("a", false, false, 7, NEWEST, VOTERS);
+    assertThat(gate.isFloorApplied(NEWEST)).isFalse();
+    gate.updateFloor(caughtUp, List.of(LEADER, createFollower("c"), createFollower("d")));
+    assertThat(gate.isRecovered()).isTrue();
+    assertThat(gate.isFloorApplied(new LogPosition(7, 99))).isFalse();
+    assertThat(gate.isFloorApplied(NEWEST)).isTrue();
+    // A later leader may have truncated the uncommitted end of the floor.
+    assertThat(gate.isFloorApplied(new LogPosition(8, 99))).isTrue();
+  }
+
+  /**
+   * Before it lost its disk, {@code a} voted in term 8 for {@code e}, which it cannot reach now.
+   */
+  @Test
+  void voteThatOnlyAnUnreachableCandidateSawIsNotRepeated() throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    ElectionDeadline candidate = new ElectionDeadline(Duration.ofSeconds(1), nanos::get);
+    candidate.recordRequest(8);
+    ElectionDeadline elections = new ElectionDeadline(Duration.ofSeconds(1), nanos::get);
+    RecoveryGate restarted = new RecoveryGate("a", elections::haveEarlierElectionsEnded);
+    List<VoterStatus> unaware = List.of(LEADER, createFollower("c"), createFollower("d"));
+
+    // The candidate can still win term 8 with the forgotten vote and that of d.
+    nanos.set(TimeUnit.SECONDS.toNanos(2));
+    restarted.updateFloor(EMPTY_LOCAL, unaware);
+    restarted.updateFloor(EMPTY_LOCAL, unaware);
+    candidate.checkReply(8);
+    assertThatThrownBy(() -> restarted.checkCandidate(8, NEWEST)).hasMessageContaining("waiting");
+
+    // The first of these rounds may have begun during the election.
+    nanos.set(TimeUnit.SECONDS.toNanos(3));
+    restarted.updateFloor(EMPTY_LOCAL, unaware);
+    assertThatThrownBy(() -> restarted.checkCandidate(8, NEWEST)).hasMessageContaining("waiting");
+    restarted.updateFloor(EMPTY_LOCAL, unaware);
+    restarted.checkCandidate(8, NEWEST);
+    assertThatThrownBy(() -> candidate.checkReply(8)).hasMessageContaining("had ended");
   }
 
   private static VoterStatus createFollower(String id) {

@@ -1,12 +1,21 @@
 package io.raceproof.protocol.cluster;
 
 import java.io.IOException;
+import java.util.List;
 
 /** Changes the set of voting controllers. Calls block and may be retried. */
 public interface ControllerGroup {
-  /** Adds a running controller, which catches up before it votes. */
+  /**
+   * Adds a running controller, and returns once it has the log and a verified copy of each blob.
+   */
   void addController(String nodeId, String apiUrl) throws IOException;
 
-  /** Removes a voter. Does nothing if {@code nodeId} is not one. */
+  /** Returns the ids of the voters, including those that have never started. */
+  List<String> listControllerIds() throws IOException;
+
+  /**
+   * Removes a voter, unless a majority of the others cannot get a verified copy of each blob. Does
+   * nothing if {@code nodeId} is not a voter.
+   */
   void removeController(String nodeId) throws IOException;
 }

@@ -10,11 +10,16 @@ import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.server.report.StatusReport;
+import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.NoSuchElementException;
 
 /** The cluster's status, emitters and membership. The leader answers each of these. */
 final class ClusterRoutes {
+  /** A node that has just stopped counts as running until its last report expires. */
+  private static final Duration STOP_DETECTION_TIMEOUT = Duration.ofSeconds(6);
+
   private final StatusSource status;
   private final EmitterRoster roster;
   private final NodeRegistry nodes;
@@ -65,12 +70,18 @@ final class ClusterRoutes {
 
   private void removeNode(Context context) throws IOException {
     String id = context.pathParam("id");
-    NodeStatus node =
-        status
-            .getStatus()
-            .findNode(id)
-            .orElseThrow(() -> new NoSuchElementException("no node has the id " + id));
-    if (node.state() != NodeStatus.State.DOWN) {
+    if (status.getStatus().findNode(id).isEmpty()
+        && !controllers.listControllerIds().contains(id)) {
+      throw new NoSuchElementException("no node has the id " + id);
+    }
+    if (!Polling.waitUntil(
+        STOP_DETECTION_TIMEOUT,
+        () ->
+            status
+                .getStatus()
+                .findNode(id)
+                .filter(node -> node.state() != NodeStatus.State.DOWN)
+                .isEmpty())) {
       throw new IllegalArgumentException("node " + id + " is running; drain and stop it first");
     }
     controllers.removeController(id);

@@ -17,6 +17,7 @@ import io.raceproof.server.rpc.ExampleClient;
 import io.raceproof.server.rpc.NodeClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The routes that concern this node alone: health, metrics, its configuration and its controller.
@@ -55,7 +56,7 @@ final class NodeRoutes {
     routes.post(
         "/api/v1/controller/override-recovery",
         context -> {
-          backend.requireController().getRaftNode().overrideRecovery();
+          backend.requireController().acceptDataLoss();
           context.status(204);
         },
         Permission.ADMINISTER);
@@ -107,8 +108,10 @@ final class NodeRoutes {
 
   private void sendReadiness(Context context) throws IOException {
     Controller controller = backend.controller();
-    if (controller != null && !controller.isRecovered()) {
-      throw new IOException("this controller has not caught up with the others");
+    Optional<String> problem =
+        controller == null ? Optional.empty() : controller.findRecoveryProblem();
+    if (problem.isPresent()) {
+      throw new IOException("this controller has not caught up with the others: " + problem.get());
     }
     if (!backend.readiness().getAsBoolean()) {
       throw new IOException("this node has not reached a controller leader recently");

@@ -54,6 +54,11 @@ final class ApiOptions {
 
   /** {@code path} is relative to {@code /api/v1/}. */
   byte[] sendRequest(String method, String path, @Nullable Object body) throws IOException {
+    return sendRequest(method, path, body, TIMEOUT);
+  }
+
+  byte[] sendRequest(String method, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
     if (client == null) {
       Credentials credentials = credentialsOption.getCredentials();
       client =
@@ -68,7 +73,7 @@ final class ApiOptions {
             method,
             "/api/v1/" + path,
             body == null ? Bytes.EMPTY : Bytes.wrap(Json.encodeValue(body)),
-            TIMEOUT);
+            timeout);
     List<String> failures = new ArrayList<>();
     int unrelatedCount = 0;
     for (String address : addresses) {

@@ -15,6 +15,9 @@ import picocli.CommandLine.Parameters;
 final class NodesCommand {
   private static final String ID_DESCRIPTION = "The node's id.";
 
+  /** A change of the voters copies and verifies every blob. A repeated command resumes the copy. */
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
+
   @Command(
       name = "drain",
       description = "Moves a collector's work to the others, and returns once it can be stopped.")
@@ -56,7 +59,7 @@ final class NodesCommand {
   void removeNode(
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("DELETE", getPath(id), null);
+    api.sendRequest("DELETE", getPath(id), null, COPY_TIMEOUT);
     Terminal.printText(id + " is removed.");
   }
 
@@ -67,7 +70,7 @@ final class NodesCommand {
   void promoteNode(
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("POST", getPath(id) + "/promote", null);
+    api.sendRequest("POST", getPath(id) + "/promote", null, COPY_TIMEOUT);
     Terminal.printText(id + " is a voting controller.");
   }
 

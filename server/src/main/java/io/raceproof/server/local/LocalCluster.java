@@ -182,6 +182,9 @@ public final class LocalCluster {
               client.sendRequest(
                   layout.api(), NodeClient.Request.get("/api/v1/status", STOP_TIMEOUT)),
               ClusterStatus.class);
+      for (ClusterLayout.NodeProcess node : layout.nodes()) {
+        client.sendRequest(node.api(), NodeClient.Request.get("/readyz", STOP_TIMEOUT));
+      }
     } catch (IOException notReady) {
       return false;
     }
