@@ -46,6 +46,8 @@ final class KeyKnowledge {
    * @param recorded the effects on this key of identical recorded requests, with their pre-images
    */
   Dependence applyEffect(KeyEffect effect, List<KeyEffect> recorded) {
+    // Removing the seed's last element deletes the time to live, which unknown elements would keep.
+    ttlKnown &= !mayRemoveElement(effect) || sizeKnown || isEveryFieldKnown();
     if (effect instanceof KeyEffect.CellAccess access) {
       Bytes field = access.field();
       return field == null ? applyKeyAccess(access) : applyFieldAccess(field, access);
@@ -139,6 +141,15 @@ final class KeyKnowledge {
     return Dependence.of(
         isEveryFieldKnown() && scoresKnown,
         selection.coverage() == KeyEffect.Coverage.WHOLE_KEY ? isEveryFieldKnown() : covered);
+  }
+
+  private static boolean mayRemoveElement(KeyEffect effect) {
+    return effect instanceof KeyEffect.ListPop
+        || (effect instanceof KeyEffect.Opaque opaque && opaque.type().isWrite())
+        || (effect instanceof KeyEffect.CellAccess access
+            && access.field() != null
+            && access.type().isWrite()
+            && !access.after().isPresent());
   }
 
   private boolean isEveryFieldKnown() {

@@ -30,6 +30,7 @@ import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Assume;
 import net.jqwik.api.Combinators;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -104,6 +105,24 @@ class SeedingPropertyTest {
     List<Event> expected =
         recordWorkload(workload.setUp, shuffleLines(workload.commands, orderSeed), false);
     assertThat(checkReplay(seed, expected)).isEqualTo(expected.size());
+  }
+
+  /** In the seed, which lacks {@code b}, the removal deletes the key and its time to live. */
+  @Example
+  void ttlIsUnknownAfterARemovalFromAPartlyKnownCollection() throws IOException {
+    for (List<String> lines :
+        List.of(
+            List.of("ZADD first 1 a 1 b", "ZREM first a", "ZADD first 1 a"),
+            List.of("SADD first a b", "SREM first a", "SADD first a"),
+            List.of("HSET first a 1 b 1", "HDEL first a", "HSET first a 1"),
+            List.of("RPUSH first a b", "LPOP first", "EXISTS second"))) {
+      List<Event> recorded =
+          recordWorkload(
+              lines.subList(0, 1),
+              List.of("EXPIRE first 100", lines.get(1), lines.get(2), "TTL first"),
+              false);
+      assertThat(checkReplay(deriveSeed(recorded), recorded)).as("%s", lines).isEqualTo(3);
+    }
   }
 
   /**
