@@ -29,8 +29,7 @@ public final class FreePorts {
   public static int findRange(int count) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS && count < END_PORT - FIRST_PORT; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - count);
-      if (IntStream.range(basePort, basePort + count).allMatch(FreePorts::isFree)
-          && reserveRange(basePort, count)) {
+      if (reserveRange(basePort, count)) {
         return basePort;
       }
     }
@@ -52,12 +51,16 @@ public final class FreePorts {
           port += BLOCK_SIZE) {
         locks.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
       }
+      // A probe binds its port, which would fail the server of a command that holds the lock.
+      if (IntStream.range(basePort, basePort + count).allMatch(FreePorts::isFree)) {
+        LOCKS.addAll(locks);
+        return true;
+      }
     } catch (IOException reserved) {
-      locks.forEach(DatagramSocket::close);
-      return false;
+      // Another command holds a block of this range.
     }
-    LOCKS.addAll(locks);
-    return true;
+    locks.forEach(DatagramSocket::close);
+    return false;
   }
 
   private static boolean isFree(int port) {

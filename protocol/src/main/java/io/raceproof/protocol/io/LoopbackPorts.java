@@ -3,15 +3,22 @@ package io.raceproof.protocol.io;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 
 /** Chooses ports for servers that must know their port before they start. */
 public final class LoopbackPorts {
   private LoopbackPorts() {}
 
-  /** Returns an unbound TCP port. It is not reserved, so another process may bind it first. */
+  /**
+   * Returns a TCP port that is in TIME_WAIT for a minute. The kernel then assigns it to no other
+   * socket, but a server with SO_REUSEADDR can listen on it.
+   */
   public static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket client = new Socket(socket.getInetAddress(), socket.getLocalPort())) {
+      // The side that closes first enters TIME_WAIT.
+      socket.accept().close();
+      return client.getPort();
     }
   }
 }
