@@ -11,6 +11,7 @@
   <description>Finds races between microservices and proves each one by replay.</description>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>payload</module>
     <module>stores/api</module>
@@ -36,6 +37,7 @@
   <properties>
     <!-- The agent's modules use "inline", because linking invokedynamic slows a service's start. -->
     <string.concat>indyWithConstants</string.concat>
+    <jqwik.version>1.9.3</jqwik.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Reproducible jars keep a service's build digest stable across rebuilds. -->
@@ -46,6 +48,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>io.raceproof</groupId>
         <artifactId>raceproof-protocol</artifactId>
@@ -252,7 +260,7 @@
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
-      <version>1.9.3</version>
+      <version>${jqwik.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -149,6 +149,10 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -28,5 +28,9 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

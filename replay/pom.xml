@@ -97,5 +97,9 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>
