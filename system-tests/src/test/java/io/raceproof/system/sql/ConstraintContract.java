@@ -152,6 +152,98 @@ abstract class ConstraintContract extends SeedingContract {
             "production refused `" + insert + "` (" + result + "), but the sandbox accepts it");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE RULE added AS ON INSERT TO notes DO ALSO NOTHING | RULE (added)
+          ALTER DOMAIN label ADD CHECK (VALUE <> 'z') | DOMAIN (label check value<>'z')
+          CREATE POLICY added ON notes USING (true) | POLICY (added)
+          """)
+  void missingRuleDomainCheckOrPolicyIsNamed(String definition, String expected) throws Exception {
+    Assumptions.assumeTrue(product.equals("postgresql"));
+    execute(
+        production,
+        "BEGIN",
+        "CREATE DOMAIN label AS TEXT",
+        "ALTER TABLE notes ADD label label, ENABLE ROW LEVEL SECURITY",
+        definition);
+    SchemaConstraints constraints = readConstraints();
+    execute(production, "ROLLBACK");
+
+    assertThat(listDoubts(constraints, INSERT))
+        .containsExactly("table notes has " + expected + " in production, but not in the sandbox");
+    assertThat(constraints.digest()).startsWith(readConstraints().digest().split("\\.")[0]);
+  }
+
+  @Test
+  void lockOfARowThatTheSeedLacksRaisesADoubt() throws Exception {
+    assertThat(listDoubts(readConstraints(), "SELECT id FROM stock WHERE id = 7 FOR UPDATE"))
+        .isEmpty();
+    assertThat(
+            listDoubts(
+                readConstraints(),
+                "WITH locked AS (SELECT id FROM stock WHERE id = 7 FOR UPDATE) SELECT 1 FROM locked"))
+        .anyMatch(
+            reason -> reason.endsWith("locked a row in production, but finds none in the sandbox"));
+  }
+
+  @Test
+  void routineOrTriggerOnUnknownRowsRaisesADoubt() throws Exception {
+    String update = "UPDATE stock SET quantity = quantity - 1 WHERE id = 7";
+    boolean postgresql = product.equals("postgresql");
+    String trigger = "CREATE TRIGGER taking BEFORE INSERT ON notes FOR EACH ROW ";
+    executeOnBoth(
+        postgresql
+            ? List.of(
+                "CREATE FUNCTION take() RETURNS void LANGUAGE sql AS '" + update + "'",
+                "CREATE FUNCTION taking() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM take(); RETURN NEW; END'",
+                trigger + "EXECUTE FUNCTION taking()")
+            : List.of("CREATE PROCEDURE take() " + update, trigger + "CALL take()"));
+    try {
+      assertThat(listDoubts(readConstraints(), INSERT))
+          .singleElement()
+          .asString()
+          .contains("the rows of stock that a routine or trigger uses");
+      assertThat(listDoubts(readConstraints(), postgresql ? "SELECT take()" : "CALL take()"))
+          .anyMatch(reason -> reason.contains("the rows of stock that a routine or trigger uses"));
+      assertThat(listDoubts(readConstraints(), "SELECT * FROM stock WHERE id = 7", INSERT))
+          .isEmpty();
+    } finally {
+      executeOnBoth(
+          postgresql
+              ? List.of("DROP FUNCTION take, taking CASCADE")
+              : List.of("DROP TRIGGER taking", "DROP PROCEDURE take"));
+    }
+  }
+
+  @Test
+  void filterThatAPolicyCompletesRaisesADoubt() throws Exception {
+    Assumptions.assumeTrue(product.equals("postgresql"));
+    executeOnBoth(
+        List.of(
+            "ALTER TABLE orders ENABLE ROW LEVEL SECURITY",
+            "CREATE POLICY own ON orders USING (customer_id = current_setting('app.customer')::int)"));
+    try {
+      String query = "SELECT id FROM orders WHERE ";
+      assertThat(listDoubts(readConstraints(), query + "status = 'open'"))
+          .singleElement()
+          .asString()
+          .startsWith("row-level security decides");
+      assertThat(listDoubts(readConstraints(), query + "id = 1001", query + "customer_id = 5"))
+          .isEmpty();
+    } finally {
+      executeOnBoth(
+          List.of("DROP POLICY own ON orders", "ALTER TABLE orders DISABLE ROW LEVEL SECURITY"));
+    }
+  }
+
+  private void executeOnBoth(List<String> statements) throws SQLException {
+    execute(production, statements.toArray(String[]::new));
+    execute(sandbox, statements.toArray(String[]::new));
+  }
+
   private SchemaConstraints readConstraints() throws SQLException {
     return ConstraintReader.readConstraints(production, identity, "public");
   }

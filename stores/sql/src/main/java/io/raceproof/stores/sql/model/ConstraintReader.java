@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads a schema's constraints from the server's catalog. A description survives a dump and
@@ -71,8 +74,15 @@ public final class ConstraintReader {
       SELECT relname, 'TRIGGER', tgname::text, prosrc
       FROM t JOIN pg_trigger ON tgrelid = t.oid JOIN pg_proc p ON p.oid = tgfoid
       WHERE NOT tgisinternal AND tgenabled <> 'D'
-      UNION ALL
-      SELECT relname, 'COLLATION', attname || ' ignores case', ''
+      UNION ALL SELECT relname, 'RULE', rulename::text, ''
+        FROM t JOIN pg_rewrite ON ev_class = t.oid WHERE ev_enabled <> 'D'
+      UNION ALL SELECT relname, 'DOMAIN', attname || ' ' || regexp_replace(pg_get_constraintdef(k.oid), ' NOT VALID$', ''), ''
+        FROM t JOIN pg_attribute ON attrelid = t.oid JOIN pg_type y ON y.oid = atttypid
+        JOIN pg_constraint k ON contypid IN (y.oid, typbasetype)
+        WHERE NOT attisdropped AND typtype = 'd' AND contype = 'c'
+      UNION ALL SELECT relname, 'POLICY', polname::text, ''
+        FROM t JOIN pg_class c USING (oid, relname) JOIN pg_policy ON polrelid = t.oid WHERE relrowsecurity
+      UNION ALL SELECT relname, 'COLLATION', attname || ' ignores case', ''
       FROM t JOIN pg_attribute ON attrelid = t.oid WHERE NOT attisdropped AND
       """
           + POSTGRESQL_IGNORES_CASE;
@@ -135,6 +145,10 @@ public final class ConstraintReader {
                   SchemaConstraints.INDIRECT,
                   SchemaConstraints.HIDDEN_TRIGGERS)
               + ")");
+
+  /** The kinds that only the third part of a digest covers. */
+  private static final Pattern LATEST_KIND = Pattern.compile("^(INDIRECT )?(RULE|DOMAIN|POLICY) ");
+
   private static final Pattern TRIGGER_GRANT =
       Pattern.compile("GRANT .*\\b(?:ALL PRIVILEGES|TRIGGER)\\b.* ON (\\S+)\\.(\\S+) TO ");
   private static final Pattern MARIADB_WITH_TRIGGER_NAMES =
@@ -169,17 +183,24 @@ public final class ConstraintReader {
     }
     reader.addTriggerTargets();
     Map<String, List<String>> byTable = new TreeMap<>();
+    Map<String, List<String>> extendedByTable = new TreeMap<>();
     Map<String, List<String>> basicByTable = new TreeMap<>();
     reader.descriptions.forEach(
         (table, own) -> {
           byTable.put(table, List.copyOf(own));
-          basicByTable.put(
-              table, own.stream().filter(EXTENDED_KIND.asPredicate().negate()).toList());
+          extendedByTable.put(table, omitKinds(own, LATEST_KIND));
+          basicByTable.put(table, omitKinds(omitKinds(own, LATEST_KIND), EXTENDED_KIND));
         });
-    // Stored recordings may have only the first part.
+    // Stored recordings may have only the first part, or the first two.
     return new SchemaConstraints(
-        computeDigest(basicByTable.toString()) + "." + computeDigest(byTable.toString()),
+        Stream.of(basicByTable, extendedByTable, byTable)
+            .map(part -> computeDigest(part.toString()))
+            .collect(Collectors.joining(".")),
         Map.copyOf(byTable));
+  }
+
+  private static List<String> omitKinds(Collection<String> descriptions, Pattern kinds) {
+    return descriptions.stream().filter(kinds.asPredicate().negate()).toList();
   }
 
   /**
@@ -234,7 +255,8 @@ public final class ConstraintReader {
   /** A trigger fails its statement if it violates a constraint of another table. */
   private void addTriggerTargets() {
     Map<String, String> digests = new TreeMap<>();
-    descriptions.forEach((table, own) -> digests.put(table, computeDigest(own.toString())));
+    descriptions.forEach(
+        (table, own) -> digests.put(table, computeDigest(omitKinds(own, LATEST_KIND).toString())));
     triggerWords.forEach(
         (table, words) ->
             words.stream()

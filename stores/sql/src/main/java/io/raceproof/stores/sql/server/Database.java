@@ -40,6 +40,7 @@ final class Database implements AutoCloseable {
   private final RowCodec codec = new RowCodec();
   private boolean wholeSecondTimes;
   private List<Table> tables = List.of();
+  private StoredCode storedCode = new StoredCode(List.of());
   private List<List<SqlValue>> schemaVersion = List.of();
 
   Database(SqlIdentity identity, SqlServer server) throws SQLException {
@@ -64,6 +65,7 @@ final class Database implements AutoCloseable {
       advanceSequences();
       schemaVersion = Queries.listRows(connection, server.getSchemaVersionQuery());
       constraintsBySchema.clear();
+      storedCode = StoredCode.of(Queries.listRows(connection, server.getStoredCodeQuery()));
       wholeSecondTimes = server.storesRealSeconds(connection);
       tables = new SchemaReader(server, connection, spellings).readTables();
       for (Table table : tables) {
@@ -140,6 +142,10 @@ final class Database implements AutoCloseable {
       constraintsBySchema.put(schema, constraints);
     }
     return constraints;
+  }
+
+  StoredCode getStoredCode() {
+    return storedCode;
   }
 
   List<Table> getTables() {

@@ -128,7 +128,17 @@ final class MysqlServer implements SqlServer {
 
   @Override
   public String getSchemaVersionQuery() {
-    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index|trigger)$'";
+    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index|trigger|function|procedure)$'";
+  }
+
+  @Override
+  public String getStoredCodeQuery() {
+    return """
+        SELECT 'ROUTINE', routine_name, routine_definition FROM information_schema.routines
+          WHERE routine_schema = database()
+        UNION ALL SELECT 'TRIGGER', event_object_table, action_statement
+          FROM information_schema.triggers WHERE event_object_schema = database()
+        """;
   }
 
   @Override

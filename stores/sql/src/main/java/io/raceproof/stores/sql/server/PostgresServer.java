@@ -135,7 +135,25 @@ final class PostgresServer implements SqlServer {
     return """
         SELECT count(*), sum(xmin::text::bigint) FROM (
           SELECT xmin FROM pg_attribute WHERE attrelid >= 16384
-          UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_trigger) definitions
+          UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_trigger UNION ALL SELECT xmin FROM pg_policy
+          UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384) definitions
+        """;
+  }
+
+  /** A routine whose body is standard SQL has an empty {@code prosrc}. */
+  @Override
+  public String getStoredCodeQuery() {
+    return """
+        SELECT 'ROUTINE', proname::text,
+          CASE WHEN prosrc = '' THEN pg_get_functiondef(oid) ELSE prosrc END
+        FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT 'TRIGGER', relname, prosrc FROM pg_trigger
+          JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
+          WHERE NOT tgisinternal AND tgenabled <> 'D'
+        UNION ALL SELECT 'TRIGGER', tablename, regexp_replace(definition, '^.*? DO ', '')
+          FROM pg_rules WHERE schemaname <> 'pg_catalog'
+        UNION ALL SELECT 'POLICY', relname, coalesce(pg_get_expr(polqual, polrelid), '')
+          FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity
         """;
   }
 

@@ -156,6 +156,10 @@ final class RecordedState {
         (scan, reader) -> listSeedRows(scan.table()).forEach(row -> row.excludeFrom(scan, reader)));
   }
 
+  boolean hasCompleteScan(Table table) {
+    return completeScans.keySet().stream().anyMatch(scan -> scan.table().equals(table));
+  }
+
   /** Whether all rows that {@code scan} may select are known. */
   boolean isComplete(BoundScan scan) {
     return completeScans.keySet().stream().anyMatch(complete -> complete.covers(scan));

@@ -33,6 +33,9 @@ interface SqlServer extends Closeable {
   /** Returns a query whose result changes whenever a table or index definition does. */
   String getSchemaVersionQuery();
 
+  /** Returns a query for the rows of {@link StoredCode#of}. */
+  String getStoredCodeQuery();
+
   /**
    * Returns the text of {@code table}'s CHECK constraints, and each enum column with its labels.
    */

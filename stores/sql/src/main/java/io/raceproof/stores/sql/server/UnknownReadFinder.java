@@ -29,6 +29,7 @@ final class UnknownReadFinder {
   private final List<BoundStatement> recorded;
   private final ConstraintCheck constraints;
   private final RowKnowledge knowledge;
+  private final HiddenRows hiddenRows;
   private final List<UnknownRead> reads = new ArrayList<>();
   private Timeline runTimeline = new Timeline(List.of());
 
@@ -37,6 +38,7 @@ final class UnknownReadFinder {
     this.state = state;
     this.recorded = recorded;
     knowledge = new RowKnowledge(database, state, recorded);
+    hiddenRows = new HiddenRows(database, state, knowledge);
     constraints = new ConstraintCheck(database, recorded, state.getReplayedStatements());
   }
 
@@ -48,6 +50,7 @@ final class UnknownReadFinder {
         checkSchema(statement);
 
         checkFirstResult(statement);
+        checkHiddenRows(statement);
         statement.listReadScans().forEach(scan -> checkScan(statement, scan));
         if (statement.getModel().kind().isWrite() && !statement.scans().isEmpty()) {
           checkConstraints(statement);
@@ -176,6 +179,42 @@ final class UnknownReadFinder {
                         + query.execution().statement()
                         + "` its recorded result",
                     describeRemedy(query, "a dump with the rows that it reads")));
+  }
+
+  private void checkHiddenRows(BoundStatement statement) {
+    String text = "`" + statement.execution().statement() + "`";
+    if (hiddenRows.missesLockedRow(statement)) {
+      addRead(
+          statement,
+          "",
+          text + " locked a row in production, but finds none in the sandbox",
+          describeRemedy(statement, "a dump with the rows that it locks"));
+    }
+    hiddenRows
+        .findStoredCodeTable(statement)
+        .ifPresent(
+            table ->
+                addRead(
+                    statement,
+                    "",
+                    "the recording does not show the rows of "
+                        + table.name()
+                        + " that a routine or trigger uses in "
+                        + text,
+                    describeRemedy(statement, "a dump with the rows of " + table.name())));
+    hiddenRows
+        .findPolicyTable(statement)
+        .ifPresent(
+            table ->
+                addRead(
+                    statement,
+                    "",
+                    "row-level security decides which rows of "
+                        + table.name()
+                        + " "
+                        + text
+                        + " sees, and the sandbox does not apply it",
+                    "filter by the policy's columns or by a unique key"));
   }
 
   /** A query may return the server's clock. */

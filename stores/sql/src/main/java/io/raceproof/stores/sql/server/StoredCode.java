@@ -1,0 +1,69 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.stores.sql.model.SqlValue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The SQL that a database runs on a statement's behalf, and that no agent records. Immutable. */
+record StoredCode(List<Definition> definitions) {
+  /** Comments, and the target of an insert, which depends on none of its rows. */
+  private static final Pattern IGNORED_TEXT =
+      Pattern.compile("--.*|\\binsert\\s+(?:ignore\\s+)?into\\s+[\\w.\"`]+");
+
+  enum Kind {
+    /** A function or procedure, by its own name. */
+    ROUTINE,
+    /** A trigger or rule, by the name of its table. */
+    TRIGGER,
+    /** A row-level security policy that is in force, by the name of its table. */
+    POLICY
+  }
+
+  record Definition(Kind kind, String name, Set<String> words) {}
+
+  /** Each of {@code rows} holds a {@link Kind}, a name and a body. */
+  static StoredCode of(List<List<SqlValue>> rows) {
+    return new StoredCode(
+        rows.stream()
+            .map(
+                row ->
+                    new Definition(
+                        Kind.valueOf(row.get(0).text()),
+                        row.get(1).text().toLowerCase(Locale.ROOT),
+                        splitWords(row.get(2).text())))
+            .toList());
+  }
+
+  static Set<String> splitWords(String sql) {
+    return Pattern.compile("\\W+")
+        .splitAsStream(IGNORED_TEXT.matcher(sql.toLowerCase(Locale.ROOT)).replaceAll(" "))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the words of the definitions with {@code names}, and of the routines that they call.
+   */
+  Set<String> collectWords(Kind kind, Set<String> names) {
+    Set<Definition> reached = new HashSet<>();
+    Deque<Definition> pending = new ArrayDeque<>(listDefinitions(kind, names));
+    while (!pending.isEmpty()) {
+      Definition definition = pending.remove();
+      if (reached.add(definition)) {
+        pending.addAll(listDefinitions(Kind.ROUTINE, definition.words));
+      }
+    }
+    return reached.stream().flatMap(each -> each.words.stream()).collect(Collectors.toSet());
+  }
+
+  private List<Definition> listDefinitions(Kind kind, Set<String> names) {
+    return definitions.stream()
+        .filter(each -> each.kind == kind && names.contains(each.name))
+        .toList();
+  }
+}
