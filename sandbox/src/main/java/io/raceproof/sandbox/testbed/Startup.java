@@ -101,10 +101,13 @@ final class Startup {
   Optional<RecordedResponse> answerCall(Destination destination, RecordedRequest request)
       throws IOException {
     if (!isInProgress()) {
-      return replies.findReply(request);
+      return replies.findReply(service -> true, destination, request);
     }
     replies.awaitFetch();
-    Optional<RecordedResponse> recorded = replies.findReply(request);
+    List<String> starting =
+        listStartingProcesses().stream().map(ServiceProcess::getService).toList();
+    Optional<RecordedResponse> recorded =
+        replies.findReply(starting::contains, destination, request);
     Optional<RecordedResponse> response =
         recorded.isPresent() && request.method().equals("GET")
             ? recorded

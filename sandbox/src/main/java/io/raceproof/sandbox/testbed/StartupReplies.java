@@ -9,6 +9,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.sandbox.router.Destination;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +61,7 @@ public final class StartupReplies {
   }
 
   /** Returns whether the recording has changed. */
-  private boolean fetchRecording(String service) {
+  boolean fetchRecording(String service) {
     try {
       List<Trace> traces = source.findReaders(List.of(StartupCalls.getResource(service)));
       return !traces.equals(tracesByService.put(service, traces));
@@ -92,23 +94,36 @@ public final class StartupReplies {
   }
 
   /**
-   * Ignores the host, since a client picks among a registry's servers, and prefers the closest
-   * query.
+   * Finds a reply that one of {@code callers} got, or that came from {@code destination}. A
+   * caller's own may come from another host, since a client picks among a registry's servers. The
+   * same host is preferred, and then the closest query.
+   *
+   * @param callers the services that may have sent {@code request}
    */
-  Optional<RecordedResponse> findReply(RecordedRequest request) {
+  Optional<RecordedResponse> findReply(
+      Predicate<String> callers, Destination destination, RecordedRequest request) {
+    Predicate<Event> ownCall = call -> callers.test(call.origin().service());
+    Predicate<Event> sameHost = call -> isAddressedTo(call, destination);
     return tracesByService.values().stream()
         .flatMap(List::stream)
         .flatMap(trace -> trace.events().stream())
+        .filter(ownCall.or(sameHost))
         .filter(
             call ->
                 decodeRequest(call).method().equals(request.method())
                     && decodeRequest(call).getPath().equals(request.getPath()))
         .max(
-            Comparator.comparingLong(
-                    (Event call) -> countSharedParameters(decodeRequest(call), request))
+            Comparator.comparing(ownCall::test)
+                .thenComparing(sameHost::test)
+                .thenComparingLong(call -> countSharedParameters(decodeRequest(call), request))
                 .thenComparingLong(call -> call.position().startMicros()))
         .map(call -> RecordedResponse.decode(call.operation().response()))
         .filter(response -> response.body().capture() == HttpBody.Capture.COMPLETE);
+  }
+
+  private static boolean isAddressedTo(Event call, Destination destination) {
+    return Stream.concat(destination.hostNames().stream(), Stream.of(destination.address()))
+        .anyMatch(host -> call.operation().target().equals(host + ":" + destination.port()));
   }
 
   private static long countSharedParameters(RecordedRequest recorded, RecordedRequest live) {
