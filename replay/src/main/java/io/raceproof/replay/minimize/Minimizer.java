@@ -124,7 +124,10 @@ public final class Minimizer {
     return false;
   }
 
-  /** Returns what must not change. Keys count by pattern, since generated ids differ by run. */
+  /**
+   * Returns what must not change. Keys count by pattern, since generated ids differ by run. The
+   * steps' lines show a token that has moved the proof to another branch of a method.
+   */
   private static List<Object> describeFinding(Proof proof) {
     Diagnosis diagnosis = proof.diagnosis();
     return List.of(
@@ -132,6 +135,7 @@ public final class Minimizer {
         diagnosis.severity(),
         Set.copyOf(diagnosis.rootCauses()),
         diagnosis.resources().stream().map(KeyPattern::inferPattern).sorted().toList(),
+        proof.schedule().stream().map(step -> List.of(step.site().frames(), step.mark())).toList(),
         proof.evidence());
   }
 }

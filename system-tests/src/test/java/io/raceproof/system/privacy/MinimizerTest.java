@@ -3,8 +3,10 @@ package io.raceproof.system.privacy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -16,6 +18,7 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.ScheduleStep;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
@@ -31,6 +34,7 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,7 +45,7 @@ class MinimizerTest {
   private static final Proof PROOF =
       Json.decodeValue(
           """
-          {"evidence": "observed",
+          {"evidence": "observed", "schedule": [],
            "diagnosis": {"harm": "lost_update", "resources": ["cart:annie7"], "root_causes": []}}
           """
               .getBytes(UTF_8),
@@ -104,6 +108,40 @@ class MinimizerTest {
   }
 
   @Test
+  void keepsAWordWhoseTokenMovesTheProofToOtherLines() {
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "kind=credit&name=Quill".getBytes(UTF_8)),
+            createProof(10),
+            request ->
+                new Verdict.Confirmed(
+                    createProof(request.body().content().toUtf8().contains("credit") ? 10 : 20)));
+
+    assertThat(getRequest(minimized).body().content().toUtf8())
+        .contains("credit")
+        .doesNotContain("Quill");
+  }
+
+  private static Proof createProof(int line) {
+    ObjectNode proof = Json.MAPPER.valueToTree(PROOF);
+    proof
+        .putArray("schedule")
+        .addPOJO(
+            new ScheduleStep(
+                0,
+                "write",
+                Site.of(
+                    "cart",
+                    "POST /carts",
+                    List.of(new CodeFrame("Cart", "update", "Cart.java", line))),
+                "SET",
+                "OK",
+                ScheduleStep.Mark.LOST_WRITE,
+                List.of()));
+    return Json.decodeValue(Json.encodeValue(proof), Proof.class);
+  }
+
+  @Test
   void replacesFreeTextInEveryEncoding() throws IOException {
     for (int seed = 0; seed < 300; seed++) {
       DocumentGenerator generator = new DocumentGenerator(seed);
@@ -131,6 +169,15 @@ class MinimizerTest {
 
   private static Candidate minimizeRequest(
       RecordedRequest request, Predicate<RecordedRequest> reproduces) {
+    return minimizeProof(
+        request,
+        PROOF,
+        variant ->
+            reproduces.test(variant) ? new Verdict.Confirmed(PROOF) : new Verdict.Refuted(""));
+  }
+
+  private static Candidate minimizeProof(
+      RecordedRequest request, Proof proof, Function<RecordedRequest, Verdict> prover) {
     Event entry =
         new Event(
             EventKind.ENTRY,
@@ -144,11 +191,8 @@ class MinimizerTest {
     Candidate candidate = new Candidate(null, List.of(new Trace(1, List.of(entry))), List.of());
     return new Minimizer(
             new ProofInput(candidate, List.of()),
-            PROOF,
-            variant ->
-                reproduces.test(getRequest(variant.candidate()))
-                    ? new Verdict.Confirmed(PROOF)
-                    : new Verdict.Refuted(""),
+            proof,
+            variant -> prover.apply(getRequest(variant.candidate())),
             InstantSource.fixed(Instant.EPOCH))
         .minimizeProof()
         .minimizedCandidate();
