@@ -30,6 +30,15 @@ record Production(List<Event> events) {
     return events.stream().filter(event -> getTraceId(event) == traceId);
   }
 
+  /** A changed build has other sites, so only its root entries have recorded counterparts. */
+  Optional<Event> findRecorded(Event replayed) {
+    return streamTrace(getTraceId(replayed))
+        .filter(
+            event -> event.getPath().equals(replayed.getPath()) && event.kind() == replayed.kind())
+        .filter(event -> isRoot(event) || event.site().equals(replayed.site()))
+        .findFirst();
+  }
+
   Optional<Event> findRoot(long traceId) {
     return streamTrace(traceId).filter(Production::isRoot).findFirst();
   }

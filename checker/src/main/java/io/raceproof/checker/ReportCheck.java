@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ScheduleStep;
@@ -34,6 +35,10 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
         && Collections.disjoint(differingKeys, proof.diagnosis().resources())) {
       return Stream.of("none of the named resources differs");
     }
+    if (proof.evidence() == Evidence.OBSERVED && isOrderDisproved(marks)) {
+      return Stream.of(
+          "production ran the marked steps in another order, so they were not observed");
+    }
     return Stream.concat(
         Stream.of(proof.diagnosis().harm())
             .filter(harm -> !isHarmTrue(harm))
@@ -46,6 +51,40 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
                         + mark.getKey()
                         + " is wrongly marked "
                         + Json.formatEnum(mark.getValue())));
+  }
+
+  /**
+   * Whether a step's actor had not touched a resource when production completed a conflicting step
+   * that the marks put after it.
+   */
+  private boolean isOrderDisproved(Map<Integer, ScheduleStep.Mark> marks) {
+    return marks.keySet().stream()
+        .anyMatch(
+            earlier ->
+                marks.keySet().stream()
+                    .filter(later -> later > earlier && getActor(later) != getActor(earlier))
+                    .flatMap(later -> production.findRecorded(getEvent(later)).stream())
+                    .anyMatch(
+                        later ->
+                            production
+                                .findRecorded(getEvent(earlier))
+                                .filter(recorded -> startsAfterWrite(recorded, later))
+                                .isPresent()));
+  }
+
+  private boolean startsAfterWrite(Event event, Event write) {
+    List<Resource> resources =
+        Steps.streamResources(write, AccessType::isWrite)
+            .filter(resource -> Steps.hasAccess(event, type -> true, resource))
+            .toList();
+    return !resources.isEmpty()
+        && production
+            .streamTrace(Production.getTraceId(event))
+            .filter(
+                other ->
+                    Steps.streamResources(write, type -> true)
+                        .anyMatch(resource -> Steps.hasAccess(other, type -> true, resource)))
+            .allMatch(other -> Production.endsBeforeStart(write, other));
   }
 
   private boolean showsCertifiedMarks(Map<Integer, ScheduleStep.Mark> sortedMarks) {

@@ -120,15 +120,8 @@ final class ScheduleCheck {
                                 + ", whose output production sent before it received that step's input"));
   }
 
-  /** A changed build has other sites, so only its root entries have recorded counterparts. */
   private Optional<Event> findRecorded(int index) {
-    Event replayed = getEvent(index);
-    return production
-        .streamTrace(Production.getTraceId(replayed))
-        .filter(
-            event -> event.getPath().equals(replayed.getPath()) && event.kind() == replayed.kind())
-        .filter(event -> Production.isRoot(event) || event.site().equals(replayed.site()))
-        .findFirst();
+    return production.findRecorded(getEvent(index));
   }
 
   private void addCrossings(Event recorded, int index) {
@@ -166,37 +159,7 @@ final class ScheduleCheck {
     return Production.getTraceId(output.recorded) != Production.getTraceId(input.recorded)
         && steps.get(output.index).actorIndex() != steps.get(input.index).actorIndex()
         && output.micros + Production.getUncertaintyMicros(output.recorded, input.recorded)
-            < input.micros
-        && !readsReplacedValue(output, input);
-  }
-
-  /**
-   * Whether the receiver went on to read a value that the sender had replaced before {@code
-   * output}.
-   */
-  private boolean readsReplacedValue(Crossing output, Crossing input) {
-    List<Event> sent =
-        production
-            .streamTrace(Production.getTraceId(output.recorded))
-            .filter(event -> event.position().endMicros() <= output.micros)
-            .toList();
-    return production
-        .streamTrace(Production.getTraceId(input.recorded))
-        .filter(event -> event.position().startMicros() >= input.micros)
-        .flatMap(event -> event.accesses().stream())
-        .filter(
-            read ->
-                sent.stream()
-                    .anyMatch(
-                        event -> Steps.hasAccess(event, AccessType::isWrite, read.resource())))
-        .anyMatch(
-            read ->
-                sent.stream()
-                    .flatMap(event -> event.accesses().stream())
-                    .anyMatch(
-                        seen ->
-                            seen.resource().equals(read.resource())
-                                && seen.before().isKnownEqual(read.before())));
+            < input.micros;
   }
 
   private Event getEvent(int index) {

@@ -116,6 +116,26 @@ final class EditableBundle {
         .set("value", Json.MAPPER.valueToTree(StoredValue.ofScalar(Bytes.ofUtf8(value))));
   }
 
+  /** Moves all recorded events of {@code actor} after those of the others. */
+  void delayActor(int actor) {
+    delayEvents(actor, List.of("trace_start_micros", "start_micros", "end_micros"));
+  }
+
+  /** As {@link #delayActor}, but its request still arrives at the recorded time. */
+  void delayCommands(int actor) {
+    delayEvents(actor, List.of("start_micros", "end_micros"));
+  }
+
+  private void delayEvents(int actor, List<String> times) {
+    JsonNode traceId = getObject("/proof/actors/" + actor).get("trace_id");
+    for (JsonNode position : getArray("/candidate/traces").findValues("position")) {
+      if (position.get("trace_id").equals(traceId)) {
+        times.forEach(
+            name -> ((ObjectNode) position).put(name, position.get(name).asLong() + 1_000_000));
+      }
+    }
+  }
+
   void assertAccepted() {
     assertThat(ProofChecker.findRejection(toBundle())).isEmpty();
   }

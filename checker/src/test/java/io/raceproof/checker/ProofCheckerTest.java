@@ -154,6 +154,24 @@ class ProofCheckerTest {
   }
 
   @Test
+  void rejectsOverlapOfSequentialRequestsThatReadTheSameValue() {
+
+    lostUpdate.delayActor(1);
+
+    lostUpdate.assertRejected(SCHEDULE, "whose output production sent before");
+  }
+
+  @Test
+  void rejectsObservedForCommandsThatProductionRanInSequence() {
+    lostUpdate.delayCommands(1);
+    lostUpdate.getObject("/proof").put("evidence", "predicted");
+    lostUpdate.assertAccepted();
+
+    lostUpdate.getObject("/proof").put("evidence", "observed");
+    lostUpdate.assertRejected(REPORT, "they were not observed");
+  }
+
+  @Test
   void rejectsOutcomeThatOneOrderOfThreeRequestsHas() {
     EditableBundle bundle = new EditableBundle("three-requests");
     bundle.replaceReference(bundle.getCertificate().repetitions().get(0), 2, 0, 1);

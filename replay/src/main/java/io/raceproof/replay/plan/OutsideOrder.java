@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +32,11 @@ public final class OutsideOrder {
 
   private final Map<EventId, List<Edge>> edgesByInput = new HashMap<>();
   private final ReplayPlan plan;
+  private final Consumers consumers;
 
   public OutsideOrder(ReplayPlan plan) {
     this.plan = plan;
+    consumers = new Consumers(plan.recording());
     for (int receiver = 0; receiver < plan.actors().size(); receiver++) {
       for (int sender = 0; sender < plan.actors().size(); sender++) {
         if (sender != receiver) {
@@ -120,39 +123,50 @@ public final class OutsideOrder {
         plan.eventsByActor().get(receiver).stream().filter(plan.liveSet()::contains).toList();
     for (Event input : received) {
       boolean reply =
-          (isOutsideCall(input) || discoversContestedKey(input, received))
+          (isOutsideCall(input) || awaitsElement(input) || discoversContestedKey(input, received))
               && input.operation().completion() == Completion.REPLIED;
       if (!reply && !plan.actors().listEntries().contains(input)) {
         continue;
       }
-      Event cause = reply ? input : findOutsideCause(input);
-      long inputMicros = reply ? input.position().endMicros() : cause.position().traceStartMicros();
       for (Event output : sent) {
-        boolean brokerOrdered =
-            !reply
-                && (plan.recording().findPublish(input).equals(Optional.of(output))
-                    || isDeliveredBefore(output, input));
-        if (!brokerOrdered
-            && (!isOutput(output)
-                || Events.isCertainlyBefore(inputMicros, cause, getOutputMicros(output), output))) {
-          continue;
-        }
-        if (brokerOrdered || !isDisproved(output, sent, input, received)) {
-          long doneMicros =
-              output.kind() == EventKind.COMMAND
-                  ? output.position().endMicros()
-                  : getOutputMicros(output);
-          edgesByInput
-              .computeIfAbsent(input.getId(), id -> new ArrayList<>())
-              .add(
-                  new Edge(
-                      sender,
-                      output,
-                      brokerOrdered
-                          || Events.isCertainlyBefore(doneMicros, output, inputMicros, cause)));
-        }
+        findEdge(sender, output, input, reply)
+            .filter(edge -> edge.certain || !isDisproved(output, sent, input, received))
+            .ifPresent(
+                edge ->
+                    edgesByInput.computeIfAbsent(input.getId(), id -> new ArrayList<>()).add(edge));
       }
     }
+  }
+
+  /** {@code input} is a root entry, unless it is a {@code reply}. */
+  private Optional<Edge> findEdge(int sender, Event output, Event input, boolean reply) {
+    if (!reply
+        && (plan.recording().findPublish(input).equals(Optional.of(output))
+            || isDeliveredBefore(output, input))) {
+      return Optional.of(new Edge(sender, output, true));
+    }
+    Event cause =
+        reply || consumers.mayFollowHandover(output, input) ? input : findOutsideCause(input);
+    long inputMicros = reply ? input.position().endMicros() : cause.position().traceStartMicros();
+    if (!isOutput(output)
+        || Events.isCertainlyBefore(inputMicros, cause, getOutputMicros(output), output)) {
+      return Optional.empty();
+    }
+    long doneMicros =
+        output.kind() == EventKind.COMMAND
+            ? output.position().endMicros()
+            : getOutputMicros(output);
+    return Optional.of(
+        new Edge(sender, output, Events.isCertainlyBefore(doneMicros, output, inputMicros, cause)));
+  }
+
+  /** Whoever supplies the element of a blocking read decides when its actor goes on. */
+  private static boolean awaitsElement(Event event) {
+    return event.kind() == EventKind.COMMAND
+        && Events.isWrite(event)
+        && StoreDrivers.findStoreDriver(event.operation().protocol())
+            .filter(driver -> driver.isBlockingRead(event))
+            .isPresent();
   }
 
   /**
@@ -238,7 +252,7 @@ public final class OutsideOrder {
 
   private boolean isDeliveredBefore(Event first, Event second) {
     return Events.isDelivery(first)
-        && Events.shareQueue(first, second)
+        && (Events.shareQueue(first, second) || consumers.hasPriority(first, second))
         && Events.BY_START
                 .thenComparing(event -> event.position().traceId())
                 .compare(findOutsideCause(first), findOutsideCause(second))
@@ -256,12 +270,17 @@ public final class OutsideOrder {
    * Whether a read after {@code input} saw the value from before a write that precedes {@code
    * output}.
    */
-  private static boolean isDisproved(
-      Event output, List<Event> sent, Event input, List<Event> received) {
+  private boolean isDisproved(Event output, List<Event> sent, Event input, List<Event> received) {
     return sent.stream()
         .filter(write -> precedesOutput(write, output))
-        .flatMap(write -> streamReplacedValues(write, sent))
-        .anyMatch(seen -> isSeenAfter(input, received, seen));
+        .anyMatch(
+            write ->
+                streamReplacedValues(write, sent)
+                    .anyMatch(
+                        seen ->
+                            received.stream()
+                                .filter(read -> precedes(input, read) && hasSeen(read, seen))
+                                .anyMatch(read -> !mayFollowRestoration(read, write, seen))));
   }
 
   /**
@@ -285,16 +304,29 @@ public final class OutsideOrder {
         .filter(access -> access.resource().equals(resource));
   }
 
-  /**
-   * Whether an event of {@code received} that follows {@code input} saw the same value as {@code
-   * seen}.
-   */
-  private static boolean isSeenAfter(Event input, List<Event> received, Access seen) {
-    return received.stream()
-        .filter(read -> precedes(input, read))
-        .flatMap(read -> read.accesses().stream())
+  private static boolean hasSeen(Event read, Access seen) {
+    return read.accesses().stream()
         .anyMatch(
-            read -> read.resource().equals(seen.resource()) && read.before().equals(seen.before()));
+            access ->
+                access.resource().equals(seen.resource()) && access.before().equals(seen.before()));
+  }
+
+  /**
+   * Whether the value of {@code seen} may have returned between {@code write} and {@code read}. If
+   * the clocks order the two, it has, as by an expiry or an unrecorded writer.
+   */
+  private boolean mayFollowRestoration(Event read, Event write, Access seen) {
+    long writeMicros = write.position().endMicros();
+    return Events.isCertainlyBefore(writeMicros, write, read.position().startMicros(), read)
+        || restoresValue(
+            plan.recording()
+                .streamEvents()
+                .filter(
+                    other ->
+                        other.position().startMicros() >= writeMicros
+                            && other.position().endMicros() <= read.position().startMicros())
+                .toList(),
+            seen);
   }
 
   /** A lock is absent both before and after its holder runs, so seeing it absent proves nothing. */

@@ -3,6 +3,7 @@ package io.raceproof.replay.proof;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
@@ -162,6 +163,8 @@ final class ProofBuilder {
   private boolean wasObserved() {
     List<Optional<Event>> recorded =
         certificate.marks().keySet().stream()
+            .flatMap(index -> Stream.concat(Stream.of(index), findRefusedWrite(index).stream()))
+            .distinct()
             .sorted()
             .map(
                 index ->
@@ -175,21 +178,23 @@ final class ProofBuilder {
     boolean writeOrderMatters =
         harm.diagnosis().harm() == Harm.ORDER_VIOLATION
             || harm.diagnosis().harm() == Harm.DIVERGED_COPY;
-    return IntStream.range(0, events.size())
-        .allMatch(
+    return new ObservedOrder(context.plan().recording(), writeOrderMatters).allowsOrder(events);
+  }
+
+  /** A conditional write that a stale read makes fail has no mark, but is part of the harm. */
+  private Optional<Integer> findRefusedWrite(int readIndex) {
+    List<RunStep> steps = suspect.run().steps();
+    RunStep read = steps.get(readIndex);
+    return IntStream.range(readIndex + 1, steps.size())
+        .filter(
             index ->
-                events.stream()
-                    .skip(index + 1L)
-                    .filter(
-                        later ->
-                            Events.conflict(events.get(index), later)
-                                && (writeOrderMatters
-                                    || !Events.isWrite(events.get(index))
-                                    || !Events.isWrite(later)))
-                    .noneMatch(
-                        later ->
-                            later.position().endMicros()
-                                < events.get(index).position().startMicros()));
+                certificate.marks().get(readIndex) == ScheduleStep.Mark.STALE_READ
+                    && steps.get(index).actorIndex() == read.actorIndex()
+                    && steps.get(index).event().accesses().stream()
+                        .anyMatch(access -> access.type() == AccessType.FAILED_CLAIM)
+                    && Events.conflict(read.event(), steps.get(index).event()))
+        .boxed()
+        .findFirst();
   }
 
   private List<String> listDistinguishingKeys(List<Run> references) {

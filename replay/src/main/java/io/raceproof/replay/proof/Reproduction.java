@@ -4,12 +4,16 @@ import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.replay.fidelity.ScheduledClocks;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that turn a first harmful run into evidence. Not thread-safe. */
@@ -18,6 +22,7 @@ final class Reproduction {
   private final Runner runner;
   private final ReferenceRuns references;
   private final Exploration.Options options;
+  private final FidelityRuns fidelity;
 
   /** Production's own interleaving as the processes' first run; null if they were warm. */
   private @Nullable RunResult coldRun;
@@ -28,6 +33,7 @@ final class Reproduction {
     this.runner = runner;
     this.references = references;
     this.options = options;
+    fidelity = new FidelityRuns(context, runner);
   }
 
   /** If this run shows the harm that the search finds, the proof needs no restart. */
@@ -58,8 +64,9 @@ final class Reproduction {
       references.checkRepeatable(order);
     }
     if (options.recordedBuild()) {
-      runner.checkFidelity();
+      fidelity.checkHarm(first.result().run());
     }
+    checkClocks(judge, first);
 
     // A new report needs one reproduction on processes that no earlier run can have changed.
     boolean needsRestart =
@@ -70,6 +77,37 @@ final class Reproduction {
                 || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
     return runner.executeForReport(
         schedule, needsRestart, run -> buildProof(judge, first, diagnosis, run));
+  }
+
+  /**
+   * Throws unless the runs support a verdict that clears the plan. A rerun's build or settings may
+   * differ from the recorded ones.
+   */
+  void checkClearance() throws IOException {
+    if (options.recordedBuild()) {
+      fidelity.checkClearance(
+          references.listFullOrders(context.plan()).stream()
+              .map(order -> references.getResult(order).run())
+              .toList());
+    }
+  }
+
+  /** Throws if the harm of {@code first} needs clock readings that contradict its schedule. */
+  private void checkClocks(TrialJudge judge, TrialJudge.JudgedRun first) throws IOException {
+    Optional<ReplayPlan> delayed =
+        ScheduledClocks.delayReadings(context.plan(), context.counterparts(), first.result().run());
+    if (delayed.isEmpty()) {
+      return;
+    }
+    RunResult result =
+        runner
+            .withPlan(delayed.get())
+            .execute(first.schedule().withPerturbation(Perturbation.NONE));
+    if (!judge.hasSameOutcome(first, first.schedule(), result)) {
+      throw new SandboxException(
+          "The harm needs clock readings that contradict the order of its steps",
+          "wait for an occurrence in which production runs the steps in that order");
+    }
   }
 
   private Schedule estimateProductionSchedule() {

@@ -1,13 +1,8 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.protocol.event.Access;
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
-import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -15,20 +10,22 @@ import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Performs the runs of one plan, and checks that they can be trusted. Not thread-safe. */
 final class Runner {
   private final RunContext context;
-  private final ReplayPlan plan;
+
   private final ProcessReuse reuse;
 
   Runner(RunContext context, ProcessReuse reuse) {
     this.context = context;
     this.reuse = reuse;
-    plan = context.plan();
+  }
+
+  /** Returns a runner on the same processes and seed. */
+  Runner withPlan(ReplayPlan plan) {
+    return new Runner(context.withPlan(plan), reuse);
   }
 
   RunResult execute(Schedule schedule) throws IOException {
@@ -100,53 +97,5 @@ final class Runner {
     return reuse == ProcessReuse.NONE
         ? new SandboxException(reason, remedy)
         : new StateLeakException();
-  }
-
-  /**
-   * Whether a request adds to a metric or a log can depend on sampling, or on a count in memory.
-   */
-  private boolean mustBeRepeated(Access access) {
-    return access.type().isWrite()
-        && (access.resource().overlaps(plan.contested())
-            || (access.type() != AccessType.INCREMENT && access.type() != AccessType.APPEND));
-  }
-
-  /**
-   * Checks that the services, given the values that they read in production, make the writes that
-   * they made there.
-   */
-  void checkFidelity() throws IOException {
-    Set<Long> rootTraceIds =
-        plan.actors().roots().stream()
-            .map(root -> root.position().traceId())
-            .collect(Collectors.toSet());
-    for (List<Integer> order :
-        plan.actors() instanceof ActorSet.Branches
-            ? List.of(plan.listActors())
-            : plan.listActors().stream().map(List::of).toList()) {
-      Set<String> performed =
-          execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), order)).operations().stream()
-              .map(RunStep::stepKey)
-              .collect(Collectors.toSet());
-      for (Event event :
-          order.stream().flatMap(actor -> plan.eventsByActor().get(actor).stream()).toList()) {
-        String stepKey = context.counterparts().getStepKey(event);
-        boolean firstWrite =
-            event.kind() == EventKind.COMMAND
-                && event.accesses().stream().anyMatch(this::mustBeRepeated)
-                && stepKey.endsWith("#0");
-        if (firstWrite
-            && rootTraceIds.contains(event.position().traceId())
-            && !performed.contains(stepKey)) {
-          String service = event.origin().service();
-          throw explainDivergence(
-              "In the sandbox, "
-                  + service
-                  + " does not repeat its recorded "
-                  + StepText.describeOperation(event),
-              "give services." + service + " the settings that it has in production");
-        }
-      }
-    }
   }
 }

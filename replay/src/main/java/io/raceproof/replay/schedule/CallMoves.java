@@ -12,6 +12,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.stub.EffectAnswers;
 import io.raceproof.replay.stub.StubReplies;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
@@ -30,6 +31,7 @@ final class CallMoves {
   private final RunLog log;
   private final OutsideOrderCheck order;
   private final Runnable eventCollection;
+  private final EffectAnswers effects;
   private Verdict.@Nullable Inconclusive doubt;
 
   /** {@code eventCollection} logs the events that have completed. */
@@ -41,10 +43,13 @@ final class CallMoves {
     log = order.log();
     testbed = context.testbed();
     plan = context.plan();
+    effects = new EffectAnswers(plan.declarations());
   }
 
   Verdict.@Nullable Inconclusive getDoubt() {
-    return doubt;
+    return doubt != null || schedule.mode() != Schedule.Mode.SUSPECT
+        ? doubt
+        : effects.findDoubt().orElse(null);
   }
 
   Move createMove(Gate.Call gate) {
@@ -148,6 +153,7 @@ final class CallMoves {
     }
     log.addRelease(
         call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);
+    effects.addAnswer(log.findActor(call), call, reply);
     Operation recorded = reply.recordedCall().operation();
     if (recorded.completion() == Completion.REPLIED) {
       testbed.answerCall(gate, recorded.response());

@@ -43,6 +43,10 @@ final class Deliveries {
   private final List<Integer> activeActors;
   private final Broadcasts broadcasts;
   private final List<PendingMessage> pending = new ArrayList<>();
+
+  /** The messages that a poll has returned, but whose handlers wait for a thread. */
+  private final List<PendingMessage> fetched = new ArrayList<>();
+
   private final Set<Long> usedTraceIds = new HashSet<>();
   private int emptyPollCount;
   private int unrecordedCount;
@@ -126,7 +130,8 @@ final class Deliveries {
 
   boolean hasStarted(Event entry) {
     return usedTraceIds.contains(entry.position().traceId())
-        && Stream.concat(pending.stream(), broadcasts.streamPending())
+        && Stream.of(pending.stream(), fetched.stream(), broadcasts.streamPending())
+            .flatMap(Function.identity())
             .noneMatch(message -> message.entry().equals(entry));
   }
 
@@ -229,11 +234,14 @@ final class Deliveries {
         });
   }
 
-  /** Starts a message that a poll fetched beside the one for which it was released. */
+  /** Starts a message that waited for a thread, or that a poll fetched beside another one. */
   private Move createStart(Gate.Delivery gate) {
     PendingMessage message =
-        pending.stream()
-            .filter(each -> !each.isInjected() && Events.shareQueue(each.entry(), gate.event()))
+        Stream.concat(
+                fetched.stream()
+                    .filter(each -> each.entry().origin().equals(gate.event().origin())),
+                pending.stream().filter(each -> !each.isInjected()))
+            .filter(each -> Events.shareQueue(each.entry(), gate.event()))
             .findFirst()
             .orElseGet(
                 () ->
@@ -269,11 +277,13 @@ final class Deliveries {
     context.testbed().listGates().stream()
         .filter(gate -> gate instanceof Gate.Delivery && !earlierGateIds.contains(gate.id()))
         .findFirst()
-        .ifPresent(gate -> startHandler((Gate.Delivery) gate, message));
+        .ifPresentOrElse(
+            gate -> startHandler((Gate.Delivery) gate, message), () -> fetched.add(message));
   }
 
   private void startHandler(Gate.Delivery gate, PendingMessage message) {
     pending.remove(message);
+    fetched.remove(message);
     // One entry can hold a batch of messages.
     pending.removeAll(
         pending.stream()

@@ -159,12 +159,107 @@ class OutsideOrderTest {
     assertThat(order.rulesOutHarm()).isFalse();
   }
 
+  @Test
+  void keepsCertainOrderAlthoughTheValueHasReturned() {
+    assertThat(ordersAllConflicts(createLockedSale(1, 110), createLockedSale(2, 300))).isTrue();
+  }
+
+  @Test
+  void keepsPossibleOrderIfAThirdRequestRestoredTheValue() {
+    TraceBuilder restock =
+        new TraceBuilder(3, 90, 900).addAccess(152, AccessType.WRITE, "stock", 9);
+    ReplayPlan plan =
+        new Planner(
+                TraceBuilder.createCandidate(
+                    createUpdate(1, 100, 9), createUpdate(2, 153, 9), restock),
+                Declarations.NONE,
+                service -> true)
+            .planPair()
+            .orElseThrow();
+
+    assertThat(listStartEdges(plan)).isNotEmpty();
+  }
+
+  @Test
+  void ordersRequestAfterWhatPrecededItsBlockingPop() {
+    for (String pop : List.of("BLPOP grant 10 -> [grant ok]", "LPOP grant -> ok")) {
+      TraceBuilder waiter =
+          new TraceBuilder(2, 101, 900)
+              .addRedis(200, pop)
+              .addAccess(230, AccessType.READ, "stock", 8)
+              .addAccess(240, AccessType.WRITE, "stock", 7);
+
+      assertThat(ordersAllConflicts(createUpdate(1, 100, 9), waiter))
+          .isEqualTo(pop.startsWith("BLPOP"));
+    }
+  }
+
+  @Test
+  void ordersConsumersOfOneQueueThatNeverRanTogether() {
+    assertThat(ordersHandlers("high", 300)).isTrue();
+    assertThat(ordersHandlers("high", 120)).isFalse();
+  }
+
+  @Test
+  void ordersConsumersOfTwoQueuesOnlyAcrossAPossibleRestart() {
+    assertThat(ordersHandlers("low", 500_000)).isTrue();
+    assertThat(ordersHandlers("low", 300)).isFalse();
+  }
+
+  @Test
+  void startsTheMessageOfThePreferredQueueFirst() {
+    for (String poll : List.of("BLPOP high low 1", "BLPOP low high 1")) {
+      assertThat(listStartEdges(planHandlers(poll, "low", 300)).isEmpty())
+          .isEqualTo(poll.startsWith("BLPOP low"));
+    }
+  }
+
+  private static boolean ordersHandlers(String secondQueue, long secondMicros) {
+    return new OutsideOrder(planHandlers("BLPOP low high 1", secondQueue, secondMicros))
+        .ordersAllConflicts(0, 1);
+  }
+
+  /** A request publishes to the queue {@code high}, and then to {@code secondQueue}. */
+  private static ReplayPlan planHandlers(String poll, String secondQueue, long secondMicros) {
+    return new Planner(
+            TraceBuilder.createCandidate(
+                addUpdate(new TraceBuilder(1, 100, 100).setDelivery(poll, "high", "a"), 100, 9),
+                addUpdate(
+                    new TraceBuilder(2, secondMicros, secondMicros)
+                        .setDelivery(poll, secondQueue, "b"),
+                    secondMicros,
+                    8),
+                new TraceBuilder(3, 10, 50)
+                    .addRedis(20, "RPUSH high a -> 1")
+                    .addRedis(30, "RPUSH " + secondQueue + " b -> 1")),
+            Declarations.NONE,
+            service -> true)
+        .planPair()
+        .orElseThrow();
+  }
+
+  private static boolean ordersAllConflicts(TraceBuilder first, TraceBuilder second) {
+    return new OutsideOrder(TraceBuilder.planPair(first, second, Declarations.NONE))
+        .ordersAllConflicts(0, 1);
+  }
+
+  private static TraceBuilder createLockedSale(long traceId, long grantMicros) {
+    return addUpdate(
+        new TraceBuilder(traceId, 100 + traceId, 900).addCall(105, grantMicros, "/lock", "granted"),
+        grantMicros,
+        9);
+  }
+
   private static List<OutsideOrder.Edge> listStartEdges(ReplayPlan plan) {
     return new OutsideOrder(plan).listEdges(plan.actors().roots().get(1));
   }
 
   private static TraceBuilder createUpdate(long traceId, long startMicros, long stock) {
-    return new TraceBuilder(traceId, startMicros, startMicros + 100)
+    return addUpdate(new TraceBuilder(traceId, startMicros, startMicros + 100), startMicros, stock);
+  }
+
+  private static TraceBuilder addUpdate(TraceBuilder trace, long startMicros, long stock) {
+    return trace
         .addAccess(startMicros + 1, AccessType.READ, "stock", stock)
         .addAccess(startMicros + 50, AccessType.WRITE, "stock", stock - 1);
   }

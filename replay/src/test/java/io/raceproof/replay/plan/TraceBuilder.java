@@ -7,6 +7,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
@@ -22,13 +23,26 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.replay.schedule.Counterparts;
+import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisDelivery;
+import io.raceproof.stores.redis.model.RedisPoll;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.stores.redis.model.Resp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +50,8 @@ import java.util.stream.Stream;
  * microseconds.
  */
 public final class TraceBuilder {
+  private static final String STORE = "redis://127.0.0.1:6379/0";
+
   private final long traceId;
   private final long startMicros;
   private final TaskClock clock = TaskClock.startRoot();
@@ -52,13 +68,35 @@ public final class TraceBuilder {
   }
 
   /** Replaces the root entry's request and response. */
-  TraceBuilder setExchange(String uri, String reply) {
+  public TraceBuilder setExchange(String uri, String reply) {
     events.set(0, events.get(0).withOperation(createExchange(":80", uri, reply)));
     return this;
   }
 
   /** Makes the last event the publish of a message or, if it is the root entry, its delivery. */
   TraceBuilder setMessage(long messageId) {
+    return setMessage(new MessageLink(messageId, 0));
+  }
+
+  /**
+   * Makes the root entry, which must be the only event, a pop by {@code poll} from {@code queue}.
+   */
+  TraceBuilder setDelivery(String poll, String queue, String message) {
+    RedisDelivery delivery =
+        new RedisDelivery(
+            RedisPoll.of(parseCommand(poll)),
+            RedisValue.ofTexts(List.of(Bytes.ofUtf8(queue), Bytes.ofUtf8(message))));
+    events.set(
+        0,
+        events
+            .get(0)
+            .withOperation(
+                new Operation(
+                    Protocol.REDIS, STORE, delivery.toBytes(), Bytes.EMPTY, Completion.REPLIED)));
+    return setMessage(delivery.getMessageLinks().get(0));
+  }
+
+  private TraceBuilder setMessage(MessageLink link) {
     Event last = events.remove(events.size() - 1);
     events.add(
         new Event(
@@ -69,7 +107,7 @@ public final class TraceBuilder {
             last.task(),
             last.operation(),
             last.accesses(),
-            List.of(new MessageLink(messageId, 0))));
+            List.of(link)));
     return this;
   }
 
@@ -93,7 +131,7 @@ public final class TraceBuilder {
     Operation operation =
         new Operation(
             Protocol.REDIS,
-            "redis://127.0.0.1:6379/0",
+            STORE,
             RedisCommand.of(type.name(), key).toBytes(),
             type.isWrite() ? Bytes.EMPTY : Bytes.ofUtf8(":" + summary.number() + "\r\n"),
             Completion.REPLIED);
@@ -102,6 +140,50 @@ public final class TraceBuilder {
         new Position(traceId, label, startMicros, micros, micros + 1),
         operation,
         List.of(new Access(new Resource(operation.target(), key, ""), type, before, summary)));
+  }
+
+  /** Adds a command that lasts one microsecond, such as {@code MGET a b -> [x 7]}. */
+  public TraceBuilder addRedis(long micros, String exchange) {
+    String[] parts = exchange.split(" -> ", 2);
+    RedisRequest request = RedisRequest.of(parseCommand(parts[0]));
+    RedisValue reply =
+        parts[1].startsWith("[")
+            ? RedisValue.ofTexts(splitWords(parts[1].substring(1, parts[1].length() - 1)))
+            : parts[1].matches("-?\\d+") && !parts[0].matches("H?GET .*")
+                ? new RedisValue.Int(Long.parseLong(parts[1]))
+                : new RedisValue.Text(Bytes.ofUtf8(parts[1]));
+    List<KeyEffect> effects = RedisClassifier.findEffects(request, reply);
+    addEvent(
+        EventKind.COMMAND,
+        new Position(traceId, clock.nextLabel(), startMicros, micros, micros + 1),
+        new Operation(
+            Protocol.REDIS, STORE, request.toBytes(), Resp.encodeValue(reply), Completion.REPLIED),
+        RedisClassifier.listAccesses(STORE, request, effects));
+    RedisClassifier.listMessageLinks(effects).forEach(this::setMessage);
+    return this;
+  }
+
+  private static RedisCommand parseCommand(String line) {
+    return RedisCommand.fromWords(splitWords(line));
+  }
+
+  private static List<Bytes> splitWords(String line) {
+    return Stream.of(line.split(" ")).map(Bytes::ofUtf8).toList();
+  }
+
+  /** Adds the readings of the wall clock that the entry's task consumed. */
+  public TraceBuilder addClockReadings(long... millis) {
+    Bytes values =
+        ConsumedValue.encodeAll(
+            LongStream.of(millis)
+                .map(TimeUnit.MILLISECONDS::toNanos)
+                .mapToObj(nanos -> new ConsumedValue(ConsumedValue.Source.EPOCH_NANOS, 0, nanos))
+                .toList());
+    return addEvent(
+        EventKind.VALUES,
+        new Position(traceId, clock.nextLabel(), startMicros, startMicros, startMicros),
+        new Operation(Protocol.RUNTIME, "", values, Bytes.EMPTY, Completion.REPLIED),
+        List.of());
   }
 
   /** Adds a call to an unwatched service. */
@@ -134,6 +216,28 @@ public final class TraceBuilder {
     return new Planner(createCandidate(first, second), declarations, service -> true)
         .planPair()
         .orElseThrow();
+  }
+
+  /** Plans the first two traces with the earlier requests of their workflows. */
+  public static ReplayPlan planWorkflows(TraceBuilder... traces) {
+    return new Planner(createCandidate(traces), Declarations.NONE, service -> true)
+        .planWorkflows()
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the run in which the actors of {@code plan} repeat their events one after the other.
+   */
+  public static Run createSerialRun(ReplayPlan plan) {
+    Counterparts counterparts = new Counterparts(plan);
+    List<RunStep> steps = new ArrayList<>();
+    for (int actor : plan.listActors()) {
+      for (Event event : plan.eventsByActor().get(actor)) {
+        steps.add(
+            new RunStep(actor, counterparts.getStepKey(event), event, RunStep.Execution.LIVE));
+      }
+    }
+    return new Run(plan.listActors(), steps, new StoreState(List.of()));
   }
 
   /** The last events of the first two traces conflict, and the other traces are related. */

@@ -34,4 +34,9 @@ public interface BrokerDriver extends ServerDriver {
   default Optional<Operation> moveBehind(Operation delivery, Operation earlier) {
     return Optional.empty();
   }
+
+  /** Whether the consumer of both deliveries takes {@code first} whenever both messages wait. */
+  default boolean hasPriority(Event first, Event second) {
+    return false;
+  }
 }

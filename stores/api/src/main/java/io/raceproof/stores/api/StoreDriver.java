@@ -50,4 +50,18 @@ public interface StoreDriver extends ServerDriver {
   default List<String> listAllocatedIds(Event event) {
     return List.of();
   }
+
+  /**
+   * Returns what the code decides of {@code command}: its text and options, without keys and
+   * values.
+   */
+  String describeSyntax(Event command);
+
+  /** Returns the arguments of {@code command} that the server looks up or compares. */
+  List<String> listTestedValues(Event command);
+
+  /** Whether {@code command} waits until another client has added an element. */
+  default boolean isBlockingRead(Event command) {
+    return false;
+  }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class CommandRewriter {
   private static final String FROZEN_CLOCK = loadFrozenClock();
 
+  private static final Pattern TIME_CALL = Pattern.compile("(?i)['\"]time['\"]");
+  private static final long SHIFTED_TICK_MICROS = 7;
+
   private final ScriptRegistry scripts;
   private final RedisQueues queues;
 
@@ -33,6 +37,8 @@ final class CommandRewriter {
   private final Map<RedisCommand, Deque<RedisValue>> recordedChoices = new HashMap<>();
 
   private volatile long frozenMillis = System.currentTimeMillis();
+  private long tickMicros = 1;
+  private long elapsedMicros;
 
   CommandRewriter(ScriptRegistry scripts, RedisQueues queues) {
     this.scripts = scripts;
@@ -41,6 +47,8 @@ final class CommandRewriter {
 
   synchronized void beginRun(List<RedisEvent> replayed) {
     recordedChoices.clear();
+    tickMicros = 1;
+    elapsedMicros = 0;
     for (RedisEvent event : replayed) {
       event.forEachReply((command, reply) -> addChoice(command, reply));
     }
@@ -58,10 +66,20 @@ final class CommandRewriter {
   RedisCommand applyFrozenClock(RedisCommand command) {
     return RedisCommand.of(
         "EVAL",
-        wrapScript(Bytes.ofUtf8("return redis.pcall(unpack(ARGV))")),
+        wrapSource(
+            "return redis.pcall(unpack(ARGV))",
+            /* checksKeys= */ false,
+            command.name().equals("TIME")),
         0,
         command.name(),
         command.arguments());
+  }
+
+  /**
+   * Changes the times that depend on the schedule, until the next run, so that they count as noise.
+   */
+  synchronized void shiftClock() {
+    tickMicros = SHIFTED_TICK_MICROS;
   }
 
   Session openSession() {
@@ -86,11 +104,21 @@ final class CommandRewriter {
 
   private Bytes wrapScript(Bytes body) {
     String source = new String(body.unwrap(), StandardCharsets.ISO_8859_1);
+    return wrapSource(source, /* checksKeys= */ true, TIME_CALL.matcher(source).find());
+  }
+
+  /** Each command that reads the time gets a later one, so that times follow the schedule. */
+  private synchronized Bytes wrapSource(String source, boolean checksKeys, boolean readsTime) {
+    elapsedMicros += readsTime ? tickMicros : 0;
     int shebangLength = source.startsWith("#!") ? source.indexOf('\n') + 1 : 0;
     String wrapped =
         source.substring(0, shebangLength)
-            + "local frozen_millis = "
+            + "local frozen_millis, time_micros, checks_keys = "
             + frozenMillis
+            + ", "
+            + (TimeUnit.MILLISECONDS.toMicros(frozenMillis) + elapsedMicros)
+            + ", "
+            + checksKeys
             + "\n"
             + FROZEN_CLOCK
             + source.substring(shebangLength);

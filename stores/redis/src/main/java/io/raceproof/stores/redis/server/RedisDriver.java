@@ -16,6 +16,7 @@ import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
+import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
@@ -30,6 +31,7 @@ import io.raceproof.stores.redis.model.Resp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -116,6 +118,40 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
   }
 
   @Override
+  public String describeSyntax(Event command) {
+    RedisRequest request = RedisRequest.fromBytes(command.operation().request());
+    return request.commands().stream()
+        .map(RedisDriver::describeSyntax)
+        .distinct()
+        .collect(Collectors.joining("; ", request.watchedKeys().isEmpty() ? "" : "WATCH; ", ""));
+  }
+
+  /** Whether a client sends a script's body or its digest depends on the connection's history. */
+  private static String describeSyntax(RedisCommand command) {
+    if (RedisScripts.findBodyIndex(command) == 0) {
+      return RedisScripts.computeDigest(command.getArgument(0));
+    }
+    return Objects.requireNonNullElseGet(
+        RedisScripts.findDigest(command),
+        () -> command.name() + RedisRewriting.listKeywords(command));
+  }
+
+  @Override
+  public List<String> listTestedValues(Event command) {
+    return Stream.concat(
+            RedisRequest.fromBytes(command.operation().request()).commands().stream()
+                .flatMap(
+                    each ->
+                        (RedisScripts.isScript(each)
+                                ? each.arguments()
+                                : CommandTable.findKeys(each))
+                            .stream())
+                .map(Bytes::toUtf8),
+            command.accesses().stream().map(access -> access.resource().field()))
+        .toList();
+  }
+
+  @Override
   public List<Expiry> findExpiries(List<Event> commands) {
     return ExpiryFinder.findExpiries(RedisEvent.decodeCommands(commands));
   }
@@ -134,6 +170,23 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
   @Override
   public boolean isBroadcast(Event delivery) {
     return RedisDelivery.fromBytes(delivery.operation().request()).isPushed();
+  }
+
+  @Override
+  public boolean isBlockingRead(Event command) {
+    return RedisEvent.isBlockingPoll(RedisRequest.fromBytes(command.operation().request()));
+  }
+
+  /** A pop from several keys takes the first one that has an element. */
+  @Override
+  public boolean hasPriority(Event first, Event second) {
+    RedisDelivery preferred = RedisDelivery.fromBytes(first.operation().request());
+    RedisDelivery other = RedisDelivery.fromBytes(second.operation().request());
+    List<Bytes> keys = preferred.poll().keys();
+    return preferred.poll().keyType() != KeyType.STREAM
+        && keys.equals(other.poll().keys())
+        && keys.indexOf(preferred.getMessages().get(0).key())
+            < keys.indexOf(other.getMessages().get(0).key());
   }
 
   private static String describeCommand(RedisCommand command) {

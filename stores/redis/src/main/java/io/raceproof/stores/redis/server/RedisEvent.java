@@ -81,6 +81,10 @@ record RedisEvent(
   }
 
   private boolean isBlockingPoll() {
+    return isBlockingPoll(request);
+  }
+
+  static boolean isBlockingPoll(RedisRequest request) {
     RedisPoll poll =
         request.transaction() ? null : RedisPoll.parseCommand(request.commands().get(0));
     return poll != null && poll.timeoutIndex() >= 0;

@@ -73,6 +73,19 @@ final class RedisQueues {
     return found;
   }
 
+  /** Whether the run has published to a key that {@code poll} tries before that of {@code next}. */
+  synchronized boolean hasPreferredMessage(int database, RedisPoll poll, RedisDelivery next)
+      throws IOException {
+    int keyIndex =
+        poll.keyType() == KeyType.STREAM ? 0 : poll.keys().indexOf(next.getMessages().get(0).key());
+    for (DatabaseKey key : listKeys(database, poll).subList(0, keyIndex)) {
+      if (!listPublished(key).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   synchronized void preparePoll(
       int database, RedisPoll poll, String consumerId, @Nullable RedisDelivery recorded)
       throws IOException {

@@ -62,6 +62,10 @@ final class RedisRewriting {
         hints);
   }
 
+  static List<String> listKeywords(RedisCommand command) {
+    return command.arguments().stream().map(Bytes::toUtf8).filter(KEYWORDS::contains).toList();
+  }
+
   /** An unchanged reply keeps its bytes, whose RESP types decoding would lose. */
   private static Bytes rewriteResponse(Bytes response, boolean paired, ValueRewriter rewriter) {
     RedisValue reply = Resp.decodeValue(response);

@@ -8,10 +8,12 @@ import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +45,7 @@ final class RedisServer implements Closeable {
   static RedisServer start(Path dataDirectory) throws IOException {
     Path directory = Files.createTempDirectory(dataDirectory, "r").toAbsolutePath();
     Path socketPath = directory.resolve("socket");
-    Path logPath = directory.resolve("log");
+    Path logPath = getLogPath(socketPath);
     Process process =
         new ProcessBuilder(
                 findProgram(),
@@ -60,7 +62,7 @@ final class RedisServer implements Closeable {
                 "1")
             .directory(directory.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(logPath.toFile())
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logPath.toFile()))
             .start();
     long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
     while (true) {
@@ -87,6 +89,23 @@ final class RedisServer implements Closeable {
       }
     }
     throw new IOException("neither redis-server nor valkey-server is on the sandbox's PATH");
+  }
+
+  private static Path getLogPath(Path socketPath) {
+    return socketPath.resolveSibling("log");
+  }
+
+  /** Returns what the server has logged since {@link #clearLog}. */
+  String readLog() {
+    try {
+      return Files.readString(getLogPath(socketPath), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void clearLog() throws IOException {
+    Files.writeString(getLogPath(socketPath), "");
   }
 
   SocketChannel openConnection() throws IOException {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.stores.api.PrivateBroker;
 import io.raceproof.stores.api.PrivateStore;
+import io.raceproof.stores.api.QueuedMessage;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.UnknownRead;
@@ -22,6 +23,7 @@ import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.RedissonCommands;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +84,8 @@ final class RedisStore implements PrivateStore, PrivateBroker {
       @Override
       public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
         return new UnknownReadFinder(images, selected)
-            .findUnknownReads(RedisEvent.decodeCommands(runEvents));
+            .findUnknownReads(
+                RedisEvent.decodeCommands(runEvents), UndeclaredKeys.findReads(server.readLog()));
       }
     };
   }
@@ -92,6 +95,7 @@ final class RedisStore implements PrivateStore, PrivateBroker {
     replayedCommands = replayed;
     locks = new RedissonLocks(replayed);
     rewriter.beginRun(replayed);
+    server.clearLog();
     server.executeCommand(0, RedisCommand.of("FLUSHALL"));
     server.executeCommand(0, RedisCommand.of("SCRIPT", "FLUSH"));
     Map<DatabaseKey, KeyContent> contents = new HashMap<>();
@@ -234,6 +238,11 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   }
 
   @Override
+  public void shiftClock(Duration offset) {
+    rewriter.shiftClock();
+  }
+
+  @Override
   public boolean fireExpiry(Resource resource) throws IOException {
     DatabaseKey key = findKey(resource).key;
     return server.executeOnKey("PTTL", key).asLong() > 0
@@ -273,6 +282,17 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   @Override
   public boolean hasMessage(Operation poll, String consumerId) throws IOException {
     return queues.hasMessage(getDatabase(poll), parsePoll(poll), consumerId);
+  }
+
+  /** A pop from several keys takes the first one that has an element. */
+  @Override
+  public boolean canDeliver(Operation poll, String consumerId, QueuedMessage message)
+      throws IOException {
+    return PrivateBroker.super.canDeliver(poll, consumerId, message)
+        && !queues.hasPreferredMessage(
+            getDatabase(poll),
+            parsePoll(poll),
+            RedisDelivery.fromBytes(message.entry().operation().request()));
   }
 
   @Override

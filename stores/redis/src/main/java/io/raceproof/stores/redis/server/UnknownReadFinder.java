@@ -41,7 +41,14 @@ final class UnknownReadFinder {
     recordedByRequest = recorded.stream().collect(Collectors.groupingBy(RedisEvent::request));
   }
 
-  List<UnknownRead> findUnknownReads(List<RedisEvent> run) {
+  /**
+   * {@code undeclaredKeys} are those that the scripts of {@code run} read without declaring them.
+   */
+  List<UnknownRead> findUnknownReads(List<RedisEvent> run, Set<Bytes> undeclaredKeys) {
+    run.stream()
+        .filter(event -> event.request().commands().stream().anyMatch(RedisScripts::isScript))
+        .findFirst()
+        .ifPresent(script -> undeclaredKeys.forEach(key -> checkUndeclaredKey(script, key)));
     for (RedisEvent event : run) {
       event.forEachReply((command, reply) -> checkReply(event, command, reply));
       event.findEffects().forEach(effect -> checkEffect(event, effect));
@@ -57,6 +64,21 @@ final class UnknownReadFinder {
               "if they share one, address it by an IP address that is not loopback"));
     }
     return List.copyOf(reads);
+  }
+
+  private void checkUndeclaredKey(RedisEvent script, Bytes key) {
+    if (!getKnowledge(script, key).isExact()) {
+      Resource resource = script.getResource(key);
+      reads.add(
+          new UnknownRead(
+              script.event().getId(),
+              resource,
+              false,
+              "a script reads "
+                  + resource.key()
+                  + " without declaring it, so its value is not recorded",
+              "pass that key to the script in KEYS"));
+    }
   }
 
   private void checkEffect(RedisEvent event, KeyEffect effect) {

@@ -1,5 +1,6 @@
 -- Shadows the `redis` table so that the script which follows sees a frozen clock.
--- CommandRewriter defines frozen_millis. A time to live of T ms is stored as the real expiry time
+-- CommandRewriter defines frozen_millis, time_micros for the reply to TIME, and checks_keys.
+-- A time to live of T ms is stored as the real expiry time
 -- FAR_FUTURE + T * 1000, which never arrives and from which T can be recovered exactly.
 local redis = (function(real)
   local FAR_FUTURE = 1e13
@@ -50,11 +51,23 @@ local redis = (function(real)
     return invoke(unpack(arguments))
   end
 
+  local declared_keys = {}
+  for _, key in ipairs(KEYS) do declared_keys[key] = true end
+
+  -- UndeclaredKeys parses these lines.
+  local function log_undeclared_key(name, key)
+    if checks_keys and type(key) == 'string' and not declared_keys[key] then
+      local hex = key:gsub('.', function(character) return string.format('%02x', character:byte()) end)
+      real.log(real.LOG_WARNING, 'undeclared key of ' .. name .. ': ' .. hex)
+    end
+  end
+
   local function run_command(invoke, ...)
     local arguments = {...}
     local name = tostring(arguments[1]):upper()
+    log_undeclared_key(name, arguments[2])
     if name == 'TIME' then
-      return {format_integer(math.floor(frozen_millis / 1000)), format_integer(frozen_millis % 1000 * 1000)}
+      return {format_integer(math.floor(time_micros / 1e6)), format_integer(time_micros % 1e6)}
     elseif name:match('^P?TTL$') or name:match('^P?EXPIRETIME$') then
       return read_ttl(invoke, name, arguments[2])
     elseif name == 'XADD' then

@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.QueuedMessage;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
@@ -386,6 +387,58 @@ class RedisStoreTest {
     assertThat(client.sendCommand(pollLine))
         .isEqualTo("[[events, [[7-7, [status, created]], [7-8, [status, paid]]]]]");
     assertThat(client.sendCommand("XADD events * status paid")).isEqualTo("7-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "redis.call('get',KEYS[1]..':limit'); true",
+        "redis.pcall('incr','count'); true",
+        "redis.call('get','known'); false",
+        "redis.call('set','own',1)redis.call('get','own'); false",
+        "redis.call('rpush','log',1)redis.call('publish','news',1); false"
+      })
+  void doubtsOnlyAScriptsReadOfAnUndeclaredAndUnrecordedKey(String script, boolean unknown)
+      throws IOException {
+    client.recordCommand("GET guests");
+    client.recordCommand("GET known");
+    Seed seed = resetToRecording();
+    client.recordCommand("EVAL " + script + " 1 guests");
+
+    assertThat(seed.findUnknownReads(client.takeEvents())).hasSize(unknown ? 1 : 0);
+    seed.resetStores();
+    client.recordCommand("EVAL redis.call('get',KEYS[1]) 1 guests");
+    assertThat(seed.findUnknownReads(client.takeEvents())).isEmpty();
+  }
+
+  @Test
+  void advancesTheTimeWithEachReadingAndEquallyInEachRun() throws IOException {
+    client.recordCommand("GET price");
+    Seed seed = resetToRecording();
+    List<String> times =
+        List.of(
+            client.sendCommand("TIME"), client.sendCommand("EVAL return(redis.call('time')) 0"));
+
+    assertThat(times).containsExactly("[1700000000, 1]", "[1700000000, 2]");
+    seed.resetStores();
+    assertThat(client.sendCommand("TIME")).isEqualTo(times.get(0));
+    stores.shiftClocks(Duration.ofSeconds(1));
+    assertThat(client.sendCommand("TIME")).isNotIn(times);
+  }
+
+  @Test
+  void deliversFromTheFirstKeyOfAPopThatHasAMessage() throws IOException {
+    String poll = "BLPOP high low 1";
+    client.sendCommand("RPUSH low paid");
+    Event delivery = client.recordDelivery(poll);
+    resetToRecording();
+    QueuedMessage message = new QueuedMessage(delivery, client.recordCommand("RPUSH low paid"));
+
+    assertThat(store.canDeliver(createPendingOperation(poll), "worker", message)).isTrue();
+    client.sendCommand("RPUSH high created");
+    assertThat(store.canDeliver(createPendingOperation(poll), "worker", message)).isFalse();
   }
 
   private Seed resetToRecording() throws IOException {

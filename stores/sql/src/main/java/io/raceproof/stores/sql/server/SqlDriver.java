@@ -12,6 +12,7 @@ import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
+import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
@@ -20,13 +21,19 @@ import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Replays JDBC statements against a private PostgreSQL, MariaDB or MySQL server. */
 public final class SqlDriver implements StoreDriver {
+  private static final Pattern SLOT_LIST = Pattern.compile("'?\\?'?(?: ?, ?'?\\?'?)*+");
+
   @Override
   public Protocol getProtocol() {
     return Protocol.SQL;
@@ -128,6 +135,40 @@ public final class SqlDriver implements StoreDriver {
   @Override
   public List<Access> listLatentAccesses(Event command, List<Event> runEvents) {
     return LatentAccesses.listAll(command, runEvents);
+  }
+
+  /** A list's length depends on data, and the end of a transaction only repeats its writes. */
+  @Override
+  public String describeSyntax(Event command) {
+    SqlRequest request = SqlRequest.fromBytes(command.operation().request());
+    if (!request.kind().executesStatements()) {
+      return request.kind().name();
+    }
+    boolean snapshot =
+        request.kind() == SqlRequest.Kind.EXECUTE
+            && SqlSession.fromBytes(command.operation().seedHints()).snapshotReads();
+    return request.statements().stream()
+        .map(statement -> SLOT_LIST.matcher(statement.template()).replaceAll("?"))
+        .distinct()
+        .collect(Collectors.joining("; ", request.kind() + (snapshot ? " SNAPSHOT " : " "), ""));
+  }
+
+  @Override
+  public List<String> listTestedValues(Event command) {
+    List<String> tested = new ArrayList<>();
+    for (Execution execution : BoundStatement.decodeExecutions(command.operation())) {
+      Set<Integer> storedSlots =
+          Stream.concat(
+                  execution.model().assignments().stream(),
+                  execution.model().insertedRows().stream().flatMap(List::stream))
+              .map(assignment -> assignment.operand().slotIndex())
+              .collect(Collectors.toSet());
+      List<SqlValue> values = execution.statement().values();
+      IntStream.range(0, values.size())
+          .filter(index -> !storedSlots.contains(index))
+          .forEach(index -> tested.add(values.get(index).text()));
+    }
+    return tested;
   }
 
   @Override

@@ -1,0 +1,2 @@
+/** Checks that the sandbox behaves as production did. */
+package io.raceproof.replay.fidelity;
