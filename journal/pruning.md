@@ -16,8 +16,8 @@ budget is about 3 µs per access for the whole collector.
 - **Thresholds in hindsight.** A limit such as 500 shows only after it is reached. The latest stale check of each key is held, and gets a
   new class if its result exceeds what any writer aimed for, or if the next reader backs off.
 
-`PruningTest` compares the ordered pairs of code paths, and the overwritten reads, with an all-pairs reference on random histories. Value
-kinds are tested by example only: an older partner of the same path can have another kind, and is pruned.
+`PruningTest` compares the ordered pairs of code paths, and the overwritten reads, with an all-pairs reference on random histories. `ArrivalOrderTest`
+adds increments, fields, a hot key and late arrival. Value kinds are tested by example only.
 
 ## What failed
 

@@ -45,7 +45,9 @@ final class AccessLog {
   /** Work that is done only for contended keys. An entry's mark implies its key's older ones'. */
   enum Mark {
     INDEXED_BY_TRACE(1),
-    IN_PRUNED_LISTS(2);
+    IN_PRUNED_LISTS(2),
+    /** The ordered pass has a copy. */
+    COPIED(8);
 
     private final int flag;
 
@@ -58,7 +60,7 @@ final class AccessLog {
   private static final int STATE_OFFSET = 7;
   private static final int INTS_PER_ENTRY = 8;
   private static final int WRITE_FLAG = 4;
-  private static final int FLAG_MASK = 7;
+  private static final int FLAG_MASK = 15;
   private static final int ENTRY_BYTES =
       PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
   private static final int MAX_FREE_CHUNK_COUNT = 96;
@@ -186,13 +188,21 @@ final class AccessLog {
     return getState(index) & ~FLAG_MASK;
   }
 
-  static int digestVariant(long variantId) {
-    return (int) variantId & ~FLAG_MASK;
-  }
-
   /** Call it once for each entry. */
   void setVariant(long index, long variantId) {
-    getChunk(index).links[getStateOffset(index)] |= digestVariant(variantId);
+    getChunk(index).links[getStateOffset(index)] |= (int) variantId & ~FLAG_MASK;
+  }
+
+  boolean hasFlag(long index, PackedAccesses.Flag flag) {
+    return getChunk(index).accesses.hasFlag(getSlot(index), flag);
+  }
+
+  void setFlag(long index, PackedAccesses.Flag flag) {
+    getChunk(index).accesses.setFlag(getSlot(index), flag);
+  }
+
+  void copyEntry(long index, ReorderBuffer target) {
+    target.addCopy(getChunk(index).accesses, getSlot(index));
   }
 
   boolean hasMark(long index, Mark mark) {

@@ -1,11 +1,13 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
+import io.raceproof.analysis.shard.ScannedVariants.Retention;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,6 @@ final class ConflictFinder {
   /** How much later than it did a detached access is assumed able to run. */
   static final long DETACHED_DELAY_MICROS = 2_000_000;
 
-  private static final int MAX_VARIANT_COUNT = 256;
   private static final int SKIP_BUDGET_PER_PAIRING = 32;
   private static final int MAX_SKIP_BUDGET = 1 << 20;
 
@@ -31,17 +32,13 @@ final class ConflictFinder {
   private final ParticipantCursor partners;
   private final long horizonMicros;
   private final Consumer<Conflict> consumer;
+  private final BiConsumer<Conflict, PruningLimit> limitConsumer;
 
   /** On a hot key, one access is the partner of several that follow it closely. */
   private final @Nullable Participant[] recentParticipants =
       new Participant[PARTICIPANT_CACHE_SIZE];
 
-  // The variants that the current scan has met. Each keeps the entries of two traces, so that an
-  // access finds a partner outside its own.
-  private final int[] variantDigests = new int[MAX_VARIANT_COUNT];
-  private final long[] variantTraceIds = new long[MAX_VARIANT_COUNT];
-  private final boolean[] variantFull = new boolean[MAX_VARIANT_COUNT];
-  private int variantCount;
+  private final ScannedVariants variants;
 
   /**
    * How many newer entries late accesses may still pass without pruning them. It keeps the cost of
@@ -49,27 +46,43 @@ final class ConflictFinder {
    */
   private int skipBudget = MAX_SKIP_BUDGET;
 
-  private enum Retention {
-    PAIR,
-    KEEP,
-    REMOVE
-  }
-
-  ConflictFinder(AccessLog log, long horizonMicros, Consumer<Conflict> consumer) {
+  ConflictFinder(
+      AccessLog log,
+      long horizonMicros,
+      Consumer<Conflict> consumer,
+      BiConsumer<Conflict, PruningLimit> limitConsumer) {
     this.log = log;
     this.filter = new ContentionFilter(log, horizonMicros);
+    this.variants = new ScannedVariants(log);
     this.heads = new ListHeads(log);
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
     this.consumer = consumer;
+    this.limitConsumer = limitConsumer;
+  }
+
+  /** Makes the access at {@code cursor} a possible partner. Call it first, for every entry. */
+  void registerEntry(ParticipantCursor cursor) {
+    long index = cursor.getIndex();
+    filter.observeEntry(index);
+    log.setVariant(index, cursor.getPruningId());
+    inheritFlag(index, Flag.TRACE_FORKED, cursor.getConcurrentCount() > 0);
+    inheritFlag(index, Flag.TRACE_WROTE, log.isWrite(index));
   }
 
   /** Reports the conflicts of the access at {@code cursor} with those passed before it. */
   void findConflicts(ParticipantCursor cursor) {
     long index = cursor.getIndex();
-
-    filter.observeEntry(index);
-    log.setVariant(index, cursor.getVariantId());
+    if (cursor.getOmittedIndex() != AccessLog.NONE
+        && log.hasFlag(index, Flag.TRACE_FORKED)
+        && log.hasFlag(index, Flag.TRACE_WROTE)) {
+      limitConsumer.accept(
+          createConflict(
+              cursor.toParticipant(),
+              partners.loadParticipant(cursor.getOmittedIndex()),
+              Conflict.Relation.SAME_TRACE),
+          PruningLimit.NEIGHBOR_COUNT);
+    }
     if (cursor.getConcurrentCount() > 0 || filter.mayHavePartner(index)) {
       pairAccess(cursor);
     }
@@ -77,6 +90,13 @@ final class ConflictFinder {
 
   long getBytes() {
     return heads.getBytes();
+  }
+
+  private void inheritFlag(long index, Flag flag, boolean present) {
+    long previousIndex = log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE);
+    if (present || (previousIndex != AccessLog.NONE && log.hasFlag(previousIndex, flag))) {
+      log.setFlag(index, flag);
+    }
   }
 
   private void pairAccess(ParticipantCursor cursor) {
@@ -136,7 +156,7 @@ final class ConflictFinder {
     long fromMicros = filter.findScanStart(current.index());
     // Two field accesses meet in the field's lists instead.
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
-    variantCount = 0;
+    variants.clear();
     long newerIndex = AccessLog.NONE;
     for (long index = heads.getHead(listId);
         index != AccessLog.NONE;
@@ -149,12 +169,19 @@ final class ConflictFinder {
         newerIndex = index;
         continue;
       }
-      boolean consecutive = includeSequential && variantCount == 0;
+      boolean consecutive = includeSequential && variants.isEmpty();
       if (log.endsBefore(
           index, consecutive ? Math.min(fromMicros, horizonStartMicros) : fromMicros)) {
         return;
       }
-      Retention retention = decideRetention(index, position.traceId());
+      Retention retention = variants.decideRetention(index, position.traceId());
+      if (retention == Retention.PAST_LIMIT) {
+        limitConsumer.accept(
+            createConflict(
+                current, partners.loadParticipant(index), findRelation(current.index(), index)),
+            PruningLimit.VARIANT_COUNT);
+        return;
+      }
       if (retention == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(index, link));
         continue;
@@ -188,39 +215,18 @@ final class ConflictFinder {
         && log.endsBefore(index, current.getPosition().endMicros() + horizonMicros);
   }
 
-  private Retention decideRetention(long index, long currentTraceId) {
-    int digest = log.getVariantDigest(index) + (log.getFieldHash(index) == 0 ? 0 : 1);
-    long traceId = log.getTraceId(index);
-    for (int variant = 0; variant < variantCount; variant++) {
-      if (variantDigests[variant] == digest) {
-        if (variantFull[variant] || variantTraceIds[variant] == traceId) {
-          return Retention.REMOVE;
-        }
-        variantFull[variant] = true;
-        return variantTraceIds[variant] == currentTraceId ? Retention.PAIR : Retention.KEEP;
-      }
-    }
-    if (variantCount == MAX_VARIANT_COUNT) {
-      return Retention.REMOVE;
-    }
-    variantDigests[variantCount] = digest;
-    variantTraceIds[variantCount] = traceId;
-    variantFull[variantCount++] = false;
-    return traceId == currentTraceId ? Retention.KEEP : Retention.PAIR;
-  }
-
   /** Inserts by end time. Only an access that arrived behind the watermark passes any entry. */
   private void insertEntry(long index, AccessLog.Link link) {
     long listId = getListId(index, link, log.isWrite(index));
     long headIndex = heads.replaceHead(listId, index);
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
-    variantCount = 0;
+    variants.clear();
     while (olderIndex != AccessLog.NONE
         && !log.endsBefore(olderIndex, log.getEndMicros(index) + 1)) {
       skipBudget = Math.max(0, skipBudget - 1);
       if (skipBudget == 0
-          && decideRetention(olderIndex, log.getTraceId(index)) == Retention.REMOVE) {
+          && variants.decideRetention(olderIndex, log.getTraceId(index)) == Retention.REMOVE) {
         log.setLink(newerIndex, link, log.getLink(olderIndex, link));
       } else {
         newerIndex = olderIndex;
@@ -242,10 +248,14 @@ final class ConflictFinder {
         || isCommutative(current, other)) {
       return;
     }
-    consumer.accept(
-        other.getPosition().endMicros() <= current.getPosition().endMicros()
-            ? new Conflict(other, current, relation)
-            : new Conflict(current, other, relation));
+    consumer.accept(createConflict(current, other, relation));
+  }
+
+  private static Conflict createConflict(
+      Participant current, Participant other, Conflict.Relation relation) {
+    return other.getPosition().endMicros() <= current.getPosition().endMicros()
+        ? new Conflict(other, current, relation)
+        : new Conflict(current, other, relation);
   }
 
   private @Nullable Participant findRecentParticipant(long index) {
@@ -271,18 +281,12 @@ final class ConflictFinder {
 
   /** Whether both sides only increment, or only enqueue and dequeue, with no check before. */
   private static boolean isCommutative(Participant left, Participant right) {
-    if (hasCheck(left) || hasCheck(right)) {
+    if (left.hasCheck() || right.hasCheck()) {
       return false;
     }
     return (left.access().type() == AccessType.INCREMENT
             && right.access().type() == AccessType.INCREMENT)
         || (isQueueOperation(left.access()) && isQueueOperation(right.access()));
-  }
-
-  /** Whether an access of another type precedes the participant's own, on any field. */
-  private static boolean hasCheck(Participant participant) {
-    Set<AccessType> types = participant.earlierTypes();
-    return types.size() > (types.contains(participant.access().type()) ? 1 : 0);
   }
 
   /** An access by a root entry is the pop that delivered its message. */

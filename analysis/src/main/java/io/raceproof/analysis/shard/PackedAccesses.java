@@ -28,11 +28,33 @@ final class PackedAccesses {
   /** The size of an access without its label. */
   static final int ENTRY_BYTES = WORD_COUNT * Long.BYTES + 2 * Integer.BYTES;
 
-  // Flags: kind before (bits 0-7), kind after (8-15), indeterminate (16), emitter digest (17-31).
+  // Flags: kind before (bits 0-2), each Flag (3-7), kind after (8-15), indeterminate (16), emitter
+  // digest (17-31).
+  private static final int KIND_MASK = 7;
   private static final int INDETERMINATE_FLAG = 1 << 16;
   private static final int EMITTER_SHIFT = 17;
   private static final int INITIAL_LABEL_BYTES = 8;
   private static final ValueSummary.Kind[] KINDS = ValueSummary.Kind.values();
+
+  /** What analysis has found out about an access. A copy keeps its flags. */
+  enum Flag {
+    /** It arrived too late for the analysis of the previous access to its key. */
+    OUT_OF_ORDER(1 << 3),
+    /** The first pass found a conflict when it paired this access. */
+    COUNTED(1 << 4),
+    /** The ordered pass needs it only as a partner of later accesses. */
+    PARTNER_ONLY(1 << 5),
+    /** Its trace has had concurrent accesses to the key. */
+    TRACE_FORKED(1 << 6),
+    /** Its trace has written the key. */
+    TRACE_WROTE(1 << 7);
+
+    private final long mask;
+
+    Flag(long mask) {
+      this.mask = mask;
+    }
+  }
 
   private final ByteWriter labels;
   private long[] words;
@@ -100,6 +122,14 @@ final class PackedAccesses {
         (getWord(slot, FIELD_AND_FLAGS_PAIR) & INDETERMINATE_FLAG) != 0);
   }
 
+  boolean hasFlag(int slot, Flag flag) {
+    return (getWord(slot, FIELD_AND_FLAGS_PAIR) & flag.mask) != 0;
+  }
+
+  void setFlag(int slot, Flag flag) {
+    words[slot * WORD_COUNT + FIELD_AND_FLAGS_PAIR] |= flag.mask;
+  }
+
   void clear() {
     size = 0;
     labels.clear();
@@ -147,14 +177,14 @@ final class PackedAccesses {
 
   ValueSummary getBefore(int slot) {
     return new ValueSummary(
-        KINDS[(int) getWord(slot, FIELD_AND_FLAGS_PAIR) & 0xff],
+        KINDS[(int) getWord(slot, FIELD_AND_FLAGS_PAIR) & KIND_MASK],
         (int) (getWord(slot, DIGEST_PAIR) >> 32),
         getWord(slot, NUMBER_BEFORE));
   }
 
   ValueSummary getAfter(int slot) {
     return new ValueSummary(
-        KINDS[((int) getWord(slot, FIELD_AND_FLAGS_PAIR) >> 8) & 0xff],
+        KINDS[((int) getWord(slot, FIELD_AND_FLAGS_PAIR) >> 8) & KIND_MASK],
         (int) getWord(slot, DIGEST_PAIR),
         getWord(slot, NUMBER_AFTER));
   }

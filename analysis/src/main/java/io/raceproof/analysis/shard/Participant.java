@@ -34,6 +34,15 @@ record Participant(
     return access.position();
   }
 
+  boolean hasCheck() {
+    return hasCheck(access.type(), earlierTypes);
+  }
+
+  /** Whether an access of another type than {@code type} came earlier, on any field. */
+  static boolean hasCheck(AccessType type, Set<AccessType> earlierTypes) {
+    return earlierTypes.size() > (earlierTypes.contains(type) ? 1 : 0);
+  }
+
   boolean isWrite() {
     return access.type().isWrite();
   }

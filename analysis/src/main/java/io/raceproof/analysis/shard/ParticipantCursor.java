@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class ParticipantCursor {
   /** Bounds the cost of a trace that accesses one key in a loop. It applies in each direction. */
-  private static final int MAX_NEIGHBOR_COUNT = 24;
+  static final int MAX_NEIGHBOR_COUNT = 24;
 
   private final AccessLog log;
   private final long[] stepHashes = new long[2 * MAX_NEIGHBOR_COUNT + 1];
@@ -29,6 +29,7 @@ final class ParticipantCursor {
   private long index;
   private long firstIndex;
   private long basisIndex;
+  private long omittedIndex;
   private long stepSum;
   private long codeStepSum;
 
@@ -47,7 +48,7 @@ final class ParticipantCursor {
     stepSum = 0;
     codeStepSum = 0;
     addStep(log.getOperation(index));
-    addNeighbors(AccessLog.Link.PREVIOUS_IN_TRACE);
+    omittedIndex = addNeighbors(AccessLog.Link.PREVIOUS_IN_TRACE);
     addNeighbors(AccessLog.Link.NEXT_IN_TRACE);
   }
 
@@ -91,6 +92,23 @@ final class ParticipantCursor {
     return basisIndex;
   }
 
+  /** Returns the trace's latest earlier entry past the limit, or {@link AccessLog#NONE}. */
+  long getOmittedIndex() {
+    return omittedIndex;
+  }
+
+  /**
+   * Extends the variant id by what else decides whether a pair conflicts, and in which class: a
+   * check before the access, and the kind of the value that this side read.
+   */
+  long getPruningId() {
+    long readIndex = log.isWrite(index) ? basisIndex : index;
+    ValueKind kind =
+        readIndex == NONE ? ValueKind.OTHER : ValueKind.of(log.getBefore(readIndex), -1, -1);
+    boolean checked = Participant.hasCheck(log.getOperation(index).type, earlierTypes);
+    return Hashing.combineHashes(getVariantId(), kind.name().hashCode() * 2L + (checked ? 1 : 0));
+  }
+
   boolean hasLaterWrite() {
     return laterWriteCount > 0;
   }
@@ -119,12 +137,14 @@ final class ParticipantCursor {
         Hashing.combineHashes(operation.stepHash, stepSum), operation.taskDigest);
   }
 
-  private void addNeighbors(AccessLog.Link direction) {
+  /** Returns the index of the first neighbor past the limit, or {@link AccessLog#NONE}. */
+  private long addNeighbors(AccessLog.Link direction) {
     long neighborIndex = log.getLink(index, direction);
     for (int count = 0; count < MAX_NEIGHBOR_COUNT && neighborIndex != NONE; count++) {
       addNeighbor(neighborIndex);
       neighborIndex = log.getLink(neighborIndex, direction);
     }
+    return neighborIndex;
   }
 
   private void addNeighbor(long neighborIndex) {

@@ -8,6 +8,14 @@ enum PruningLimit {
       "the signature has more than "
           + WitnessSelector.MAX_CLASS_COUNT
           + " classes, so the others are only sampled"),
+  VARIANT_COUNT(
+      "more than "
+          + ScannedVariants.MAX_VARIANT_COUNT
+          + " code paths use the key at once, so the least recent are not paired"),
+  NEIGHBOR_COUNT(
+      "a request with parallel branches makes more than "
+          + ParticipantCursor.MAX_NEIGHBOR_COUNT
+          + " accesses to the key, so the distant ones are not paired"),
   WRITER_COUNT(
       "more than "
           + FleetWideKeys.MAX_SITE_COUNT

@@ -17,6 +17,8 @@ final class ReorderBuffer {
   /** Buckets of 4 ms are small enough to sort in the cache, by two radix digits. */
   private static final int BUCKET_SHIFT = 2 * DIGIT_BITS;
 
+  static final long BUCKET_MICROS = 1L << BUCKET_SHIFT;
+
   private static final int CACHE_SIZE = 1024;
   private static final int MAX_FREE_BUCKET_COUNT = 128;
   private static final int MAX_REUSED_BUCKET_SIZE = 4096;
@@ -36,7 +38,17 @@ final class ReorderBuffer {
   private long size;
 
   void addAccess(AccessView access, SiteOperation operation) {
-    long bucketId = access.getEndMicros() >> BUCKET_SHIFT;
+    obtainBucket(access.getEndMicros()).addAccess(access, operation);
+    size++;
+  }
+
+  void addCopy(PackedAccesses source, int sourceSlot) {
+    obtainBucket(source.getEndMicros(sourceSlot)).addCopy(source, sourceSlot);
+    size++;
+  }
+
+  private PackedAccesses obtainBucket(long endMicros) {
+    long bucketId = endMicros >> BUCKET_SHIFT;
     int slot = getCacheSlot(bucketId);
     PackedAccesses bucket = cachedBuckets[slot];
     if (bucket == null || cachedBucketIds[slot] != bucketId) {
@@ -47,8 +59,7 @@ final class ReorderBuffer {
       cachedBuckets[slot] = bucket;
       cachedBucketIds[slot] = bucketId;
     }
-    bucket.addAccess(access, operation);
-    size++;
+    return bucket;
   }
 
   long getBytes() {

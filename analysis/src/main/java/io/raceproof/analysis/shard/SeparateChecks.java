@@ -14,15 +14,26 @@ import java.util.List;
 final class SeparateChecks {
   private static final int MAX_WALK_COUNT = 64;
   private static final int MAX_SITE_CHECK_COUNT = 6;
-  private static final int MAX_CHECK_COUNT = 12;
+  private static final int MAX_CHECK_COUNT = 24;
+
+  /** How many accesses before a write may be searched for its checks. */
+  private static final int MAX_CHECK_WALK_COUNT = 1 << 14;
+
+  private static final int WALK_BUDGET_PER_ACCESS = 4;
+  private static final int MAX_WALK_BUDGET = 1 << 20;
 
   private final AccessLog log;
   private final long horizonMicros;
   private final ParticipantCursor partners;
   private final long[] checkIndexes = new long[MAX_CHECK_COUNT];
+  private final boolean orderedPass;
   private int checkCount;
 
-  SeparateChecks(AccessLog log, long horizonMicros) {
+  /** The steps that searches may still take past {@link #MAX_WALK_COUNT} each. */
+  private int walkBudget = MAX_WALK_BUDGET;
+
+  SeparateChecks(AccessLog log, long horizonMicros, boolean orderedPass) {
+    this.orderedPass = orderedPass;
     this.log = log;
     this.horizonMicros = horizonMicros;
     partners = new ParticipantCursor(log);
@@ -32,13 +43,23 @@ final class SeparateChecks {
   void findConflict(ParticipantCursor cursor, WitnessSelector selector) {
     long index = cursor.getIndex();
     SiteOperation operation = log.getOperation(index);
+    walkBudget = Math.min(MAX_WALK_BUDGET, walkBudget + WALK_BUDGET_PER_ACCESS);
     if (operation.type == AccessType.READ
         || log.getLink(index, AccessLog.Link.PREVIOUS_WRITE) == AccessLog.NONE
-        || !(operation.trySample(log.getEndMicros(index)) || crossesZero(index))) {
+        || !(operation.trySample(log.getEndMicros(index), orderedPass) || crossesZero(index))) {
       return;
     }
     long earlierIndex = findEarlierWrite(index);
-    long checkIndex = earlierIndex == AccessLog.NONE ? AccessLog.NONE : loadChecks(earlierIndex);
+    if (earlierIndex == AccessLog.NONE) {
+      return;
+    }
+    // Half of the budget is reserved for decrements below zero.
+    int extraWalkCount = Math.max(0, walkBudget - (crossesZero(index) ? 0 : MAX_WALK_BUDGET / 2));
+    long checkIndex =
+        loadChecks(
+            earlierIndex,
+            Math.min(MAX_CHECK_WALK_COUNT, MAX_WALK_COUNT + extraWalkCount),
+            /* all= */ false);
     if (checkIndex != AccessLog.NONE) {
       Conflict conflict =
           new Conflict(
@@ -60,7 +81,7 @@ final class SeparateChecks {
     if (write.index() < log.getFirstIndex()) {
       return List.of();
     }
-    loadChecks(write.index());
+    loadChecks(write.index(), MAX_CHECK_WALK_COUNT, /* all= */ true);
     return Arrays.stream(checkIndexes, 0, checkCount).mapToObj(log::getTraceId).toList();
   }
 
@@ -88,17 +109,20 @@ final class SeparateChecks {
 
   /**
    * Loads the checks before {@code writeIndex}, and returns one that shares its site with another.
+   * Unless {@code all} is set, it stops at that one.
    */
-  private long loadChecks(long writeIndex) {
+  private long loadChecks(long writeIndex, int maxWalkCount, boolean all) {
     checkCount = 0;
     long sharedIndex = AccessLog.NONE;
     long index = log.getLink(writeIndex, AccessLog.Link.PREVIOUS_ON_KEY);
     long fromMicros = log.getEndMicros(writeIndex) - horizonMicros;
     for (int count = 0;
-        count < MAX_WALK_COUNT
+        count < maxWalkCount
+            && (all || sharedIndex == AccessLog.NONE)
             && checkCount < MAX_CHECK_COUNT
             && log.reachesTime(index, fromMicros);
         count++) {
+      walkBudget -= count < MAX_WALK_COUNT ? 0 : 1;
       if (isCheck(index) && shareField(index, writeIndex)) {
         int siteCheckCount = countChecks(log.getOperation(index).stepHash);
         if (siteCheckCount < MAX_SITE_CHECK_COUNT) {

@@ -13,7 +13,7 @@ final class SiteOperation {
   private static final int EXAMPLE_PERIOD_SHIFT = 20;
 
   /** The size of an instance and its {@link AccessSite}. */
-  private static final int INSTANCE_BYTES = 128;
+  private static final int INSTANCE_BYTES = 176;
 
   private static final int MAX_SAMPLE_COUNT = 128;
 
@@ -36,8 +36,10 @@ final class SiteOperation {
   private boolean charged;
   private long examplePathId;
   private int examplePeriod;
-  private int samplePeriod;
-  private int sampleCount;
+
+  // For the first pass and for the ordered pass.
+  private final int[] samplePeriods = new int[2];
+  private final int[] sampleCounts = new int[2];
 
   SiteOperation(AccessSite site, AccessType type, SiteProfile profile) {
     this.site = site;
@@ -75,13 +77,14 @@ final class SiteOperation {
   }
 
   /** Admits a limited number of accesses in each period to a search that is too costly for all. */
-  boolean trySample(long endMicros) {
+  boolean trySample(long endMicros, boolean orderedPass) {
+    int pass = orderedPass ? 1 : 0;
     int period = (int) (endMicros >> EXAMPLE_PERIOD_SHIFT);
-    if (period > samplePeriod) {
-      samplePeriod = period;
-      sampleCount = 0;
+    if (period > samplePeriods[pass]) {
+      samplePeriods[pass] = period;
+      sampleCounts[pass] = 0;
     }
-    return sampleCount++ < MAX_SAMPLE_COUNT;
+    return sampleCounts[pass]++ < MAX_SAMPLE_COUNT;
   }
 
   /** Records a trace whose path on its key started with this operation. */

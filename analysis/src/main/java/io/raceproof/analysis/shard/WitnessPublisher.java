@@ -32,15 +32,30 @@ final class WitnessPublisher {
       long occurrenceCount,
       @Nullable PruningLimit limit) {}
 
+  /** A witness, and those of its related traces that may become actors of a replay. */
+  private record Draft(Witness witness, List<Long> actorTraceIds) {}
+
   private final AccessLog log;
   private final ParticipantCursor cursor;
   private final SiteProfiles profiles;
   private final long horizonMicros;
   private final WitnessListener listener;
+  private final PublishedWitnesses published;
+
+  /** The ordered pass has already waited for delayed batches, and defers nothing. */
+  private final boolean orderedPass;
+
   private final Deque<Selection> deferred = new ArrayDeque<>();
 
   WitnessPublisher(
-      AccessLog log, SiteProfiles profiles, long horizonMicros, WitnessListener listener) {
+      AccessLog log,
+      SiteProfiles profiles,
+      long horizonMicros,
+      PublishedWitnesses published,
+      WitnessListener listener,
+      boolean orderedPass) {
+    this.published = published;
+    this.orderedPass = orderedPass;
     this.log = log;
     this.cursor = new ParticipantCursor(log);
     this.profiles = profiles;
@@ -49,11 +64,12 @@ final class WitnessPublisher {
   }
 
   void publishWitness(Selection selection) {
-    Witness witness = createWitness(selection);
-    if (witness.missingEvidence().isEmpty()
+    Draft draft = createDraft(selection);
+    if (draft.witness.missingEvidence().isEmpty()
+        || orderedPass
         || selection.limit != null
         || deferred.size() == MAX_DEFERRED_COUNT) {
-      listener.onWitness(witness, selection.occurrenceCount);
+      emitDraft(draft, selection.occurrenceCount);
     } else {
       deferred.addLast(selection);
     }
@@ -63,8 +79,27 @@ final class WitnessPublisher {
     while (!deferred.isEmpty()
         && micros - deferred.getFirst().conflict.getEndMicros() >= DEFERRAL_MICROS) {
       Selection selection = deferred.removeFirst();
-      listener.onWitness(createWitness(selection), selection.occurrenceCount);
+      Draft draft = createDraft(selection);
+      if (draft.witness.missingEvidence().isEmpty() || !isInOrderedPass(selection.conflict)) {
+        emitDraft(draft, selection.occurrenceCount);
+      }
     }
+  }
+
+  private void emitDraft(Draft draft, long occurrenceCount) {
+    if (published.addWitness(draft.witness, draft.actorTraceIds)
+        || !orderedPass
+        || occurrenceCount > 0) {
+      listener.onWitness(draft.witness, occurrenceCount);
+    }
+  }
+
+  /** Only the ordered pass can tell whether a write is missing among accesses out of order. */
+  private boolean isInOrderedPass(Conflict conflict) {
+    long index = conflict.later().index();
+    return index >= log.getFirstIndex()
+        && log.hasMark(index, AccessLog.Mark.COPIED)
+        && !log.hasFlag(index, PackedAccesses.Flag.PARTNER_ONLY);
   }
 
   /**
@@ -89,7 +124,7 @@ final class WitnessPublisher {
             && !log.endsBefore(index, readMicros);
         count++) {
       AccessRecord write = log.getAccess(index);
-      if (log.getVariantDigest(index) == AccessLog.digestVariant(lost.variantId())
+      if (log.getVariantDigest(index) == log.getVariantDigest(lost.index())
           && write.position().startMicros() > readMicros
           && write.position().traceId() != overwrite.getPosition().traceId()
           && write.overlapsField(overwrite.access())
@@ -104,7 +139,7 @@ final class WitnessPublisher {
     return new Conflict(cursor.loadParticipant(chosenIndex), overwrite, conflict.relation());
   }
 
-  private Witness createWitness(Selection selection) {
+  private Draft createDraft(Selection selection) {
     Conflict conflict =
         selection.anomaly == Anomaly.OVERWRITTEN_READ
             ? chooseLostWrite(selection.conflict)
@@ -120,30 +155,35 @@ final class WitnessPublisher {
                         .getProfile(side.first())
                         .listOtherPathTraceIds(conflict, conflict.getEndMicros() - horizonMicros)
                         .stream());
+    List<Long> writerTraceIds = history.listConcurrentWriters();
     List<Long> relatedTraceIds =
-        Stream.concat(history.listConcurrentWriters().stream(), pathExamples)
+        Stream.concat(writerTraceIds.stream(), pathExamples)
             .filter(traceId -> traceId != first.traceId() && traceId != second.traceId())
             .distinct()
             .limit(MAX_RELATED_TRACE_COUNT)
             .toList();
     List<Long> checkTraceIds =
         conflict.relation() == Conflict.Relation.CHECKED_EARLIER
-            ? new SeparateChecks(log, horizonMicros).listCheckTraceIds(conflict.earlier())
+            ? new SeparateChecks(log, horizonMicros, orderedPass)
+                .listCheckTraceIds(conflict.earlier())
             : List.of();
-    return new Witness(
-        selection.signature,
-        selection.classId,
-        selection.anomaly,
-        conflict.later().access().keyHash(),
-        first,
-        second,
-        Stream.concat(relatedTraceIds.stream(), checkTraceIds.stream()).distinct().toList(),
-        conflict.getStartMicros(),
-        conflict.getEndMicros(),
-        Stream.ofNullable(
-                selection.limit == null
-                    ? history.findMissingEvidence()
-                    : selection.limit.toEvidence())
-            .toList());
+    Witness witness =
+        new Witness(
+            selection.signature,
+            selection.classId,
+            selection.anomaly,
+            conflict.later().access().keyHash(),
+            first,
+            second,
+            Stream.concat(relatedTraceIds.stream(), checkTraceIds.stream()).distinct().toList(),
+            conflict.getStartMicros(),
+            conflict.getEndMicros(),
+            Stream.ofNullable(
+                    selection.limit == null
+                        ? history.findMissingEvidence()
+                        : selection.limit.toEvidence())
+                .toList());
+    return new Draft(
+        witness, Stream.concat(writerTraceIds.stream(), checkTraceIds.stream()).toList());
   }
 }

@@ -74,6 +74,12 @@ final class WitnessSelector {
     addToClass(key, conflict, occurrenceCount);
   }
 
+  /** Records that {@code limit} cut off {@code conflict}, and possibly others on its key. */
+  void addPrunedConflict(Conflict conflict, PruningLimit limit) {
+    markIncomplete(
+        Signature.of(profiles.getSignature(conflict).patternId(), 0, 0), conflict, limit);
+  }
+
   /** Each limit has its own class, so that no replay of another class closes the finding. */
   private void markIncomplete(Signature signature, Conflict conflict, PruningLimit limit) {
     addToClass(new ClassKey(signature, limit.name().hashCode(), Anomaly.NONE, limit), conflict, 0);

@@ -10,14 +10,18 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 
 /** Builds accesses with times in milliseconds, and runs a shard over them. */
 final class AccessHistory {
   static final long START_MICROS = 1_800_000_000_000_000L;
   static final long HORIZON_MICROS = 60_000_000;
   static final long RETENTION_MICROS = 105_000_000;
+  static final long LATENESS_MICROS = 21_000_000;
   static final long READ_SITE = 1;
   static final long WRITE_SITE = 2;
 
@@ -31,7 +35,7 @@ final class AccessHistory {
   AccessHistory(long memoryBytes) {
     shard =
         new ResourceShard(
-            new ShardLimits(HORIZON_MICROS, RETENTION_MICROS, memoryBytes),
+            new ShardLimits(HORIZON_MICROS, RETENTION_MICROS, LATENESS_MICROS, memoryBytes),
             (witness, count) -> {
               witnesses.add(witness);
               occurrenceCount += count;
@@ -59,6 +63,26 @@ final class AccessHistory {
 
   List<Witness> runShard() {
     return runShard(200_000);
+  }
+
+  /** Delivers each access when the watermark is {@code getDelayMillis} past its end. */
+  List<Witness> runShardWithDelays(ToLongFunction<AccessRecord> getDelayMillis) {
+    Map<Long, List<AccessRecord>> accessesByStep = new HashMap<>();
+    for (AccessRecord access : accesses) {
+      long endMillis = (access.position().endMicros() - START_MICROS) / 1000;
+      accessesByStep
+          .computeIfAbsent(
+              (endMillis + getDelayMillis.applyAsLong(access)) / 250, unused -> new ArrayList<>())
+          .add(access);
+    }
+    accesses.clear();
+    for (long step = 0; step <= 800; step++) {
+      shard.advanceTo(toMicros(step * 250));
+      accessesByStep.getOrDefault(step, List.of()).stream()
+          .map(AccessView::of)
+          .forEach(shard::addAccess);
+    }
+    return witnesses;
   }
 
   static long toMicros(long millis) {

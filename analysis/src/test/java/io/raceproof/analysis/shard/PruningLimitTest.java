@@ -10,6 +10,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Below each limit every class has a witness, and past it a witness is incomplete. */
@@ -46,6 +47,51 @@ class PruningLimitTest {
     }
 
     assertThat(listLimitDetails()).singleElement().asString().contains("10 sites");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"256, 0", "257, 1"})
+  void scanPastTheCodePathLimitIsIncomplete(int readerCount, int expectedCount) {
+    for (long site = 1; site <= readerCount; site++) {
+      history
+          .startRequest(1, 0)
+          .addAccess(100 + site, AccessType.READ, site, ValueSummary.ABSENT, ValueSummary.ABSENT);
+    }
+    history.startRequest(1, 0).addWrite(500, 1);
+
+    assertThat(listLimitDetails())
+        .hasSize(expectedCount)
+        .allMatch(detail -> detail.contains("256 code paths"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void longTraceIsIncompleteOnlyIfItHasConcurrentAccesses(boolean forked, int expectedCount) {
+    Request root = history.startRequest(1, 0);
+    (forked ? root.forkBranch() : root).addRead(1, 5);
+    Request loop = forked ? root.forkBranch() : root;
+    for (long millis = 2; millis < 60; millis++) {
+      loop.addRead(millis, 5);
+    }
+    loop.addWrite(60, 4);
+
+    assertThat(listLimitDetails())
+        .hasSize(expectedCount)
+        .allMatch(detail -> detail.contains("24 accesses"));
+  }
+
+  @Test
+  void olderPartnerWithAnotherValueKindIsKept() {
+    Request writer = history.startRequest(1, 0);
+    Request readerOfZero = history.startRequest(1, 0);
+    readerOfZero.addRead(1, 0);
+    for (long millis = 10; millis < 15; millis++) {
+      history.startRequest(1, 0).addRead(millis, 50);
+    }
+    writer.addWrite(100, 7);
+
+    assertThat(history.runShard())
+        .anyMatch(witness -> witness.first().traceId() == readerOfZero.traceId);
   }
 
   private void addConflictPerLock(int lockCount) {

@@ -25,6 +25,22 @@ class SeparateChecksTest {
   }
 
   @Test
+  void namesTheChecksBehindTheViewsOfThreePages() {
+    List<Long> checks = List.of(addCheck(1, 10, 1), addCheck(1, 20, 1));
+    for (int view = 0; view < 3000; view++) {
+      AccessHistory.Request page = history.startRequest(1, 100 + view);
+      page.endpointId = 1 + view % 3;
+      page.addRead(100 + view, 1);
+    }
+    addDecrement(1, 4000, 1);
+    addDecrement(1, 4100, 0);
+
+    assertThat(history.runShard())
+        .singleElement()
+        .satisfies(witness -> assertThat(witness.relatedTraceIds()).containsAll(checks));
+  }
+
+  @Test
   void ignoresWorkflowsThatDoNotOverlap() {
     addCheck(1, 100, 2);
     addDecrement(1, 200, 2);

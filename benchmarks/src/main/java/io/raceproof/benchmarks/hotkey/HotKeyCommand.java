@@ -61,7 +61,7 @@ public final class HotKeyCommand implements Callable<Integer> {
     List<Witness> witnesses = new ArrayList<>();
     ResourceShard shard =
         new ResourceShard(
-            new ShardLimits(HORIZON_MICROS, HORIZON_MICROS, 1L << 30),
+            new ShardLimits(HORIZON_MICROS, HORIZON_MICROS, /* latenessMicros= */ 0, 1L << 30),
             (witness, count) -> witnesses.add(witness));
     OperatingSystemMXBean system =
         (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();

@@ -3,6 +3,7 @@ package io.raceproof.collector.shuffle;
 import io.raceproof.analysis.shard.ResourceShard;
 import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.analysis.shard.WitnessListener;
+import io.raceproof.analysis.window.Windows;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
@@ -44,6 +45,9 @@ public final class ShardHost {
    */
   private static final long REPLAY_LAG_MICROS = 3_000_000;
 
+  /** How long an agent holds a request's events while its seal advances. */
+  private static final long AGENT_HOLD_MICROS = 5_000_000;
+
   private final class Shard implements WitnessListener {
     final long epoch;
     final ResourceShard resources;
@@ -66,6 +70,7 @@ public final class ShardHost {
               new ShardLimits(
                   TimeUnit.MICROSECONDS.convert(settings.horizon()),
                   settings.getRetentionMicros(),
+                  settings.getWindowDeadlineMicros() + Windows.LENGTH_MICROS + AGENT_HOLD_MICROS,
                   memoryBytes),
               this);
     }

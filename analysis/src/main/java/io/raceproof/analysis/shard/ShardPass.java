@@ -1,0 +1,291 @@
+package io.raceproof.analysis.shard;
+
+import static io.raceproof.analysis.shard.AccessLog.NONE;
+import static io.raceproof.analysis.shard.ResourceShard.LOOKAHEAD_MICROS;
+
+import io.raceproof.analysis.shard.AccessLog.Link;
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessView;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.Anomaly;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sweep over the accesses of a {@link ResourceShard}. It is exact only for keys whose accesses
+ * arrive ahead of its watermark. Not thread-safe.
+ *
+ * <p>An access passes three stages. It waits in the {@link ReorderBuffer} for the watermark. It is
+ * then appended to the {@link AccessLog} and linked to the earlier accesses to its key. {@link
+ * ResourceShard#LOOKAHEAD_MICROS} later, when it is known what its request did next, it is paired.
+ */
+final class ShardPass {
+  /** A busy shard advances in larger steps, because each step starts with cold caches. */
+  private static final long BUSY_STEP_MICROS = 250_000;
+
+  private static final long BUSY_PENDING_BYTES = 256 << 10;
+  private static final long MIN_LOG_SIZE = 2L * AccessLog.CHUNK_ENTRY_COUNT;
+
+  /** Links are int32 distances. */
+  private static final long MAX_LOG_SIZE = 1L << 30;
+
+  private static final int MAX_RECENT_ACCESS_COUNT = 256;
+
+  private final long horizonMicros;
+  private final long retentionMicros;
+  private final WitnessListener listener;
+  private final SiteProfiles profiles;
+
+  /** Receives the keys that have an access out of order. Null in the ordered pass itself. */
+  private final @Nullable ShardPass orderedPass;
+
+  private final ReorderBuffer pending = new ReorderBuffer();
+  private final AccessLog log = new AccessLog();
+  private final AccessLinker linker = new AccessLinker(log);
+  private final ParticipantCursor cursor = new ParticipantCursor(log);
+  private final HotKeyCounter hotKeys = new HotKeyCounter();
+  private final ConflictFinder finder;
+  private final SeparateChecks separateChecks;
+  private final BoundaryTracker boundaries;
+  private final WitnessSelector selector;
+  private final WitnessPublisher publisher;
+  private long memoryBytes;
+  private long nextPairedIndex;
+  private long watermarkMicros;
+  private long evictedThroughMicros;
+
+  ShardPass(
+      ShardLimits limits,
+      SiteProfiles profiles,
+      PublishedWitnesses published,
+      WitnessListener listener,
+      @Nullable ShardPass orderedPass) {
+    this.listener = listener;
+    this.profiles = profiles;
+    this.orderedPass = orderedPass;
+    horizonMicros = limits.horizonMicros();
+    retentionMicros = isOrderedPass() ? horizonMicros : limits.retentionMicros();
+    publisher =
+        new WitnessPublisher(log, profiles, horizonMicros, published, listener, isOrderedPass());
+    selector = new WitnessSelector(profiles, publisher);
+    boundaries =
+        new BoundaryTracker(
+            log,
+            profiles,
+            (conflict, anomaly, kind) -> selector.addConflict(conflict, anomaly, kind, 0));
+    separateChecks = new SeparateChecks(log, horizonMicros, isOrderedPass());
+    finder =
+        new ConflictFinder(log, horizonMicros, this::classifyConflict, selector::addPrunedConflict);
+  }
+
+  void addAccess(AccessView access) {
+    pending.addAccess(access, profiles.registerAccess(access));
+    limitPendingBytes();
+  }
+
+  void advanceTo(long micros) {
+    if (pending.getBytes() > BUSY_PENDING_BYTES && micros < watermarkMicros + BUSY_STEP_MICROS) {
+      return;
+    }
+    watermarkMicros = Math.max(watermarkMicros, micros);
+    while (pending.hasBucketBefore(watermarkMicros)) {
+      appendOldestBucket();
+    }
+    long pairedMicros = watermarkMicros - LOOKAHEAD_MICROS;
+    pairAccessesThrough(pairedMicros);
+    boundaries.advanceTo(pairedMicros);
+    selector.advanceTo(pairedMicros);
+    publisher.advanceTo(pairedMicros);
+    hotKeys.advanceTo(watermarkMicros);
+    while (log.getSize() >= AccessLog.CHUNK_ENTRY_COUNT
+        && log.getFirstChunkArrivalMicros() < pairedMicros - retentionMicros) {
+      removeFirstChunk();
+    }
+  }
+
+  /** Sets the budget of this pass and its ordered pass together. */
+  void setMemoryBytes(long byteCount) {
+    memoryBytes = byteCount;
+  }
+
+  List<AccessRecord> listLatestReads(long keyHash) {
+    Map<Long, AccessRecord> readsBySite = new LinkedHashMap<>();
+    LongStream.iterate(
+            linker.findLatestIndex(keyHash),
+            index -> index != NONE,
+            index -> log.getLink(index, Link.PREVIOUS_ON_KEY))
+        .limit(MAX_RECENT_ACCESS_COUNT)
+        .mapToObj(log::getAccess)
+        .filter(
+            access ->
+                access.keyHash() == keyHash
+                    && access.type().isRead()
+                    && access.before().kind() != ValueSummary.Kind.ABSENT)
+        .forEach(read -> readsBySite.putIfAbsent(read.site().siteId(), read));
+    return List.copyOf(readsBySite.values());
+  }
+
+  List<HotKey> listHotKeys() {
+    return hotKeys.listHotKeys();
+  }
+
+  long getWatermarkMicros() {
+    return watermarkMicros;
+  }
+
+  long getEvictedThroughMicros() {
+    return evictedThroughMicros;
+  }
+
+  private boolean isOrderedPass() {
+    return orderedPass == null;
+  }
+
+  private void limitPendingBytes() {
+    while (pending.getBytes() > memoryBytes / 2) {
+      appendOldestBucket();
+    }
+  }
+
+  private void appendOldestBucket() {
+    long fromIndex = log.getNextIndex();
+    pending.moveOldestBucket(log);
+    log.setArrivalMicros(fromIndex, watermarkMicros);
+    linker.linkNewEntries();
+    for (long index = fromIndex; index < log.getNextIndex(); index++) {
+      hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
+      if (isOutOfOrder(index, Link.PREVIOUS_ON_KEY)
+          || isOutOfOrder(index, Link.PREVIOUS_IN_TRACE)) {
+        markOutOfOrder(index);
+      }
+    }
+    while (log.getSize() > MAX_LOG_SIZE
+        || (log.getSize() > MIN_LOG_SIZE && getBytes() > memoryBytes)) {
+      if (log.getFirstChunkEndMicros()
+          >= log.getEndMicros(log.getNextIndex() - 1) - LOOKAHEAD_MICROS - horizonMicros) {
+        evictedThroughMicros = Math.max(evictedThroughMicros, log.getFirstChunkEndMicros());
+      }
+      removeFirstChunk();
+    }
+  }
+
+  /** Whether the entry belongs before its predecessor, or in the lookahead of a paired one. */
+  private boolean isOutOfOrder(long index, Link link) {
+    long previousIndex = log.getLink(index, link);
+    long lookaheadMicros =
+        previousIndex < nextPairedIndex ? LOOKAHEAD_MICROS - ReorderBuffer.BUCKET_MICROS : 0;
+    return previousIndex != NONE
+        && !log.endsBefore(previousIndex, log.getEndMicros(index) - lookaheadMicros + 1);
+  }
+
+  private void markOutOfOrder(long index) {
+    log.setFlag(index, Flag.OUT_OF_ORDER);
+    if (isOrderedPass() && log.getEndMicros(index) >= watermarkMicros) {
+      // The access is within its lateness, so only the memory budget released its successors.
+      evictedThroughMicros = Math.max(evictedThroughMicros, log.getEndMicros(index));
+    }
+  }
+
+  private long getBytes() {
+    return pending.getBytes()
+        + log.getBytes()
+        + linker.getBytes()
+        + finder.getBytes()
+        + (orderedPass == null ? 0 : orderedPass.getBytes());
+  }
+
+  /** Pairs first whatever could still need the chunk. */
+  private void removeFirstChunk() {
+    pairAccessesThrough(log.getEndMicros(log.getNextIndex() - 1) - LOOKAHEAD_MICROS);
+    while (nextPairedIndex < log.getFirstIndex() + AccessLog.CHUNK_ENTRY_COUNT) {
+      pairNextAccess();
+    }
+    log.removeFirstChunk();
+  }
+
+  private void pairAccessesThrough(long micros) {
+    while (nextPairedIndex < log.getNextIndex() && log.getEndMicros(nextPairedIndex) <= micros) {
+      pairNextAccess();
+    }
+  }
+
+  private void pairNextAccess() {
+    long index = nextPairedIndex++;
+    if (index % AccessLog.CHUNK_ENTRY_COUNT == 0) {
+      log.prefetchChunk(index);
+    }
+    cursor.moveTo(index);
+    finder.registerEntry(cursor);
+    if (log.hasFlag(index, Flag.PARTNER_ONLY)) {
+      return;
+    }
+    if (!isOrderedPass() && cursor.getBasisIndex() == NONE) {
+      log.getOperation(cursor.getFirstIndex())
+          .recordPath(cursor.getPathId(), log.getTraceId(index), log.getEndMicros(index));
+    }
+    boundaries.observeAccess(cursor);
+    finder.findConflicts(cursor);
+    separateChecks.findConflict(cursor, selector);
+    if (orderedPass != null) {
+      copyIfOutOfOrder(index, orderedPass);
+    }
+  }
+
+  /** Copies a key's retained entries at its first access out of order, and then each later one. */
+  private void copyIfOutOfOrder(long index, ShardPass target) {
+    long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+    if (!log.hasFlag(index, Flag.OUT_OF_ORDER)
+        && (previousIndex == NONE || !log.hasMark(previousIndex, AccessLog.Mark.COPIED))) {
+      return;
+    }
+    // Neither this access nor any that is still within its lateness can affect older entries.
+    long affectedMicros =
+        Math.min(log.getEndMicros(index), target.watermarkMicros) - LOOKAHEAD_MICROS;
+    log.markKeyEntries(
+        index,
+        AccessLog.Mark.COPIED,
+        entry -> {
+          if (log.endsBefore(entry, affectedMicros)) {
+            log.setFlag(entry, Flag.PARTNER_ONLY);
+          }
+          log.copyEntry(entry, target.pending);
+          target.limitPendingBytes();
+        });
+  }
+
+  private void classifyConflict(Conflict conflict) {
+    Anomaly anomaly = Anomalies.findAnomaly(conflict);
+    boolean concurrent =
+        conflict.relation() == Conflict.Relation.OVERLAPPING
+            || conflict.relation() == Conflict.Relation.SAME_TRACE;
+    if (anomaly == Anomaly.NONE
+        && !concurrent
+        && profiles
+            .getProfile(conflict.later().access())
+            .getTransitions()
+            .recordTransition(conflict)) {
+      anomaly = Anomaly.REVERSED_WRITES;
+    }
+    if (anomaly != Anomaly.NONE || conflict.relation() != Conflict.Relation.SEQUENTIAL) {
+      selector.addConflict(conflict, anomaly, ValueKind.of(conflict), countOccurrence(conflict));
+      boundaries.addConflict(conflict, anomaly);
+    }
+  }
+
+  /** Returns 0 if another owner of the key or the first pass may have counted the conflict. */
+  private int countOccurrence(Conflict conflict) {
+    if (!isOrderedPass()) {
+      log.setFlag(cursor.getIndex(), Flag.COUNTED);
+    } else if (log.hasFlag(conflict.earlier().index(), Flag.COUNTED)
+        || log.hasFlag(conflict.later().index(), Flag.COUNTED)) {
+      return 0;
+    }
+    return listener.countsConflict(conflict.later().access().keyHash(), conflict.getEndMicros())
+        ? 1
+        : 0;
+  }
+}

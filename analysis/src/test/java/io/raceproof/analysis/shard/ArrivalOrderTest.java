@@ -1,0 +1,211 @@
+package io.raceproof.analysis.shard;
+
+import static io.raceproof.analysis.shard.AccessHistory.READ_SITE;
+import static io.raceproof.analysis.shard.AccessHistory.WRITE_SITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.shard.AccessHistory.Request;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Accesses reach the shard up to {@link AccessHistory#LATENESS_MICROS} behind its watermark. */
+class ArrivalOrderTest {
+  private static final long KEY = 100;
+  private static final long MAX_DELAY_MILLIS = AccessHistory.LATENESS_MICROS / 1000 - 500;
+  private static final List<List<AccessType>> ENDPOINTS =
+      List.of(
+          List.of(AccessType.INCREMENT),
+          List.of(AccessType.READ),
+          List.of(AccessType.WRITE),
+          List.of(AccessType.APPEND),
+          List.of(AccessType.READ, AccessType.WRITE),
+          List.of(AccessType.READ, AccessType.INCREMENT),
+          List.of(AccessType.INCREMENT, AccessType.READ, AccessType.INCREMENT),
+          List.of(AccessType.READ, AccessType.APPEND),
+          List.of(AccessType.DELETE, AccessType.READ));
+
+  private final AccessHistory history = new AccessHistory(256 << 20);
+
+  /** Returns the seeds below the system property {@code pruning.seedCount}. */
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("pruning.seedCount", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void anyArrivalOrderKeepsEveryClassOfTheReference(long seed) {
+    generateRequests(history, new SplittableRandom(seed));
+    AllPairsReference reference = new AllPairsReference(history.accesses);
+    AccessHistory timely = new AccessHistory(256 << 20);
+    timely.accesses.addAll(history.accesses);
+    timely.runShardWithDelays(access -> 0);
+
+    history.runShardWithDelays(generateDelays(new SplittableRandom(~seed)));
+
+    assertThat(reference.getClasses(timely.countedWitnesses)).isEqualTo(reference.classes);
+    assertThat(reference.getClasses(history.witnesses)).isNotEmpty().containsAll(reference.classes);
+    assertThat(
+            reference.getClasses(
+                history.witnesses.stream()
+                    .filter(witness -> witness.anomaly() == Anomaly.OVERWRITTEN_READ)
+                    .toList()))
+        .containsAll(reference.overwrites);
+    assertThat(listClassKeys(history.witnesses)).containsAll(listClassKeys(timely.witnesses));
+    assertThat(history.witnesses)
+        .allMatch(reference::isConflicting)
+        .allMatch(witness -> witness.missingEvidence().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1500, 5000, 20_000, 90_000})
+  void oversellIsFoundAndCountedOnceWhenItsChecksArriveAfterItsDecrements(long delayMillis) {
+    for (long offset = 0; offset < 2; offset++) {
+      Request buyer = history.startRequest(KEY, 0);
+      buyer.addRead(10 + offset, 1);
+      buyer.addIncrement(50 + offset, 1 - offset, -offset);
+    }
+
+    history.runShardWithDelays(access -> access.type() == AccessType.READ ? delayMillis : 0);
+
+    assertThat(history.witnesses)
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.SHARED_CHECK
+                    && witness.signature().equals(Signature.of(7, WRITE_SITE, WRITE_SITE)));
+    assertThat(history.occurrenceCount).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500, 2500, 20_000})
+  void lostUpdateOnAHotKeyIsFoundWhenItArrivesLate(long delayMillis) {
+    Request writeBack = history.startRequest(KEY, 3000);
+    writeBack.addRead(3001, 3001);
+    writeBack.addAccess(
+        3, AccessType.WRITE, 3200, ValueSummary.UNKNOWN, ValueSummary.ofNumber(3002));
+    for (long millis = 30; millis < 30_000; millis++) {
+      long before = millis <= 3200 ? millis : millis - 199;
+      history.startRequest(KEY, millis - 30).addIncrement(millis, before, before + 1);
+    }
+    // Each of these scans prunes the increments behind it.
+    for (long millis = 1000; millis < 30_000; millis += 100) {
+      history
+          .startRequest(KEY, millis - 500)
+          .addAccess(4, AccessType.READ, millis, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    }
+
+    history.runShardWithDelays(
+        access -> access.position().traceId() == writeBack.traceId ? delayMillis : 0);
+
+    assertThat(history.witnesses)
+        .filteredOn(witness -> witness.second().traceId() == writeBack.traceId)
+        .anyMatch(witness -> witness.anomaly() == Anomaly.OVERWRITTEN_READ)
+        .allMatch(witness -> witness.missingEvidence().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2500, 20_000})
+  void workflowNamesACheckThatArrivesAfterBothWrites(long delayMillis) {
+    Request slow = history.startRequest(KEY, 0);
+    Request fast = history.startRequest(KEY, 100);
+    slow.addRead(1, 1);
+    fast.addRead(101, 1);
+    history.startRequest(KEY, 300).addIncrement(301, 1, 0);
+    history.startRequest(KEY, 400).addIncrement(401, 0, -1);
+
+    history.runShardWithDelays(
+        access -> access.position().traceId() == slow.traceId ? delayMillis : 0);
+
+    assertThat(history.witnesses)
+        .singleElement()
+        .satisfies(
+            witness -> assertThat(witness.relatedTraceIds()).contains(slow.traceId, fast.traceId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5000})
+  void raceIsPublishedAndCountedOnceWhenAnotherAccessIsLate(long delayMillis) {
+    Request page = history.startRequest(KEY, 0);
+    page.addAccess(READ_SITE + 10, AccessType.READ, 1, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    for (long offset = 0; offset < 2; offset++) {
+      Request request = history.startRequest(KEY, 100);
+      request.addRead(110 + offset, 10);
+      request.addWrite(120 + offset, 9);
+    }
+
+    history.runShardWithDelays(
+        access -> access.position().traceId() == page.traceId ? delayMillis : 0);
+
+    assertThat(history.witnesses).hasSize(1);
+    assertThat(history.occurrenceCount).isEqualTo(1);
+  }
+
+  private static Set<List<Object>> listClassKeys(List<Witness> witnesses) {
+    return witnesses.stream()
+        .map(witness -> List.<Object>of(witness.signature(), witness.classId(), witness.anomaly()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Delays single accesses, whole requests, or all accesses of some sites. */
+  private static ToLongFunction<AccessRecord> generateDelays(SplittableRandom random) {
+    ToLongFunction<AccessRecord> getGroupId =
+        List.<ToLongFunction<AccessRecord>>of(
+                access -> access.position().endMicros(),
+                access -> access.position().traceId(),
+                access -> access.site().siteId())
+            .get(random.nextInt(3));
+    int latePercent = random.nextInt(1, 101);
+    long maxDelayMillis = random.nextBoolean() ? 1500 : MAX_DELAY_MILLIS;
+    Map<Long, Long> delays = new HashMap<>();
+    return access ->
+        delays.computeIfAbsent(
+            getGroupId.applyAsLong(access),
+            unused -> random.nextInt(100) < latePercent ? random.nextLong(maxDelayMillis) : 0);
+  }
+
+  /** Key 0 is hot: it takes half of 300 mixed requests, and 600 increments. */
+  private static void generateRequests(AccessHistory history, SplittableRandom random) {
+    BitSet usedMillis = new BitSet();
+    int durationMillis = random.nextInt(3000, 30_000);
+    for (int count = 0; count < 900; count++) {
+      boolean mixed = count < 300;
+      int startMillis = random.nextInt(durationMillis);
+      Request root =
+          history.startRequest(mixed && random.nextBoolean() ? random.nextInt(40) : 0, startMillis);
+      for (int branchCount = random.nextInt(8) == 0 ? 2 : 1; branchCount > 0; branchCount--) {
+        Request branch = root.forkBranch();
+        branch.detached = mixed && random.nextInt(16) == 0;
+        int endpoint = mixed ? random.nextInt(ENDPOINTS.size()) : 0;
+        int millis = startMillis;
+        for (int step = 0; step < ENDPOINTS.get(endpoint).size(); step++) {
+          if (step == 0 || random.nextInt(4) == 0) {
+            branch.fieldHash = random.nextInt(3);
+          }
+          millis = usedMillis.nextClearBit(millis + random.nextInt(1, 100));
+          usedMillis.set(millis);
+          branch.addAccess(
+              endpoint * 10L + step,
+              ENDPOINTS.get(endpoint).get(step),
+              millis,
+              ValueSummary.UNKNOWN,
+              ValueSummary.ABSENT);
+        }
+      }
+    }
+  }
+}
