@@ -63,6 +63,7 @@ final class Replica implements Closeable {
   Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
     StorageRepair.repairEmptyFiles(settings.directory());
+    LogGap.detachUnusableLog(settings);
     ElectionDeadline elections = new ElectionDeadline(settings.electionTimeout(), System::nanoTime);
     gate = new RecoveryGate(settings.nodeId(), elections::haveEarlierElectionsEnded);
     rpc = new TransportRpc(settings.voters(), transport, gate, elections);

@@ -137,6 +137,28 @@ class RaftNodeTest {
     cluster.waitForCommands(IntStream.range(0, 60), id);
   }
 
+  @Test
+  void followerCatchesUpWithoutTheSnapshotThatPrecedesItsLog() throws IOException {
+    // A new term starts a new segment, and the next snapshot purges the first.
+    cluster.stopNodes("a", "b", "c");
+    cluster.startNodes("a", "b", "c");
+    cluster.commitRange(50, 55);
+    cluster.waitForCommands(IntStream.range(0, 55), "a", "b", "c");
+    cluster.stopNodes("a");
+    try (Stream<Path> paths = Files.walk(directory.resolve("a"))) {
+      for (Path file : paths.toList()) {
+        if (file.getFileName().toString().startsWith("snapshot.")) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    cluster.startNodes("a");
+    cluster.commitRange(55, 60);
+
+    cluster.waitForCommands(IntStream.range(0, 60), "a");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "a b c"})
   void recoversFromTheEmptyFilesThatAFullDiskLeaves(String idList) throws IOException {
