@@ -1,5 +1,8 @@
 package io.raceproof.oracle;
 
+import java.math.BigDecimal;
+import io.raceproof.oracle.consequence.Repair;
+import java.util.stream.Stream;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Context;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -35,19 +38,23 @@ final class BenignDifferences {
   private final Context context;
   private final List<String> reasons = new ArrayList<>();
 
+  /** The differences that were removed because they prove no harm, though they may be one. */
+  private final List<Judgment.Undecided> doubts = new ArrayList<>();
+
   BenignDifferences(Context context) {
     this.context = context;
   }
 
   void removeHarmlessDifferences(Comparison comparison) {
     Healing healing = new Healing(comparison);
-    Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
+    Set<Cell> expiring = selectExpiring(comparison);
+Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
     conditions.put(
         "%s is declared as bookkeeping",
         cell -> context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING));
     conditions.put(
         "%s expires within max_staleness",
-        cell -> !context.isBusiness(cell) && healing.expiresInTime(cell));
+        cell -> expiring.contains(cell));
     conditions.put(
         "The consumers of %s tolerate its different messages",
         cell -> !context.isBusiness(cell) && healing.isHandledMessage(cell));
@@ -59,6 +66,40 @@ final class BenignDifferences {
               .ifPresent(cell -> reasons.add(reason.formatted(cell.getKey().key())));
           comparison.removeDifferences(condition);
         });
+  }
+
+  private Set<Cell> selectExpiring(Comparison comparison) {
+    Healing healing = new Healing(comparison);
+    Set<Cell> expiring = new HashSet<>();
+    for (Cell cell : Stream.concat(comparison.listDifferences().stream(), comparison.listReferences().stream().flatMap(run -> comparison.listLeftovers(run).stream())).toList()) {
+      if (context.isBusiness(cell) || !healing.expiresInTime(cell)) {
+        continue;
+      }
+      boolean carried = !comparison.matchesReference()
+          && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+          && healing.isCarriedForward(cell);
+      if (carried && healing.reachesEffect(cell)) {
+        continue;
+      }
+      expiring.add(cell);
+      if (carried && comparison.getSuspect().listDifferences(comparison.findNearestReference()).contains(cell) && !countsRequests(comparison, cell)) {
+        addDoubt(comparison, cell, "each write restarts its time to live, so that may last");
+      }
+    }
+    return expiring;
+  }
+
+  /** Whether each request adds one, so that the key holds nothing of any request's content. */
+  private static boolean countsRequests(Comparison comparison, Cell cell) {
+    return cell.element() == null && comparison.streamActors().allMatch(
+        actor -> comparison.getSoloRun(actor).findNumber(cell)
+            .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
+            .filter(step -> step.abs().compareTo(BigDecimal.ONE) == 0).isPresent());
+  }
+
+  private void addDoubt(Comparison comparison, Cell cell, String objection) {
+    doubts.add(new Judgment.Undecided(
+        Phrases.describeEnding(comparison, List.of(cell)) + ", and " + objection, Remedies.declareCell(comparison, cell)));
   }
 
   /** Repeats {@code search} until it finds a violation that nothing repairs. */
@@ -76,12 +117,15 @@ final class BenignDifferences {
   private boolean removeRepairedKey(Comparison comparison, List<Cell> cells) {
     Set<Resource> keys = new HashSet<>();
     for (Cell cell : cells.stream().noneMatch(context::isBusiness) ? cells : List.<Cell>of()) {
-      Optional<String> repair =
+      Optional<Repair> repair =
           cell.isState() && keys.size() < MAX_REPAIRED_KEY_COUNT && keys.add(cell.getKey())
               ? new Healing(comparison).findRepair(cell)
               : Optional.empty();
       if (repair.isPresent()) {
-        reasons.add(repair.get());
+        reasons.add(repair.get().description());
+        if (repair.get().objection() != null) {
+          addDoubt(comparison, cell, "although " + repair.get().description() + ", " + repair.get().objection());
+        }
         return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
       }
     }
@@ -95,7 +139,7 @@ final class BenignDifferences {
       return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
     }
     Observation nearest = comparison.findNearestReference();
-    List<Cell> cells = comparison.listDifferences(nearest);
+List<Cell> cells = comparison.listDifferences(nearest);
     List<Cell> open =
         cells.stream().filter(cell -> !new WorkCounts(comparison).countsWork(cell)).toList();
     if (!open.isEmpty() && removeRepairedKey(comparison, open)) {
@@ -112,8 +156,18 @@ final class BenignDifferences {
               + ", and no experiment shows whether that matters",
           Remedies.declareCell(comparison, cell));
     }
-    if (reasons.isEmpty()
-        && wins.isAnswered()
+    if (comparison.listReferences().stream()
+        .filter(reference -> cells.containsAll(comparison.listDifferences(reference)))
+        .noneMatch(reference -> comparison.listLeftovers(reference).isEmpty())) {
+      Cell cell = comparison.listLeftovers(nearest).get(0);
+      return new Judgment.Undecided(
+          "A request that takes another path than alone leaves its change to " + Phrases.describeCell(cell) + ", and no experiment shows whether that matters",
+          Remedies.declareCell(comparison, cell));
+    }
+    if (!doubts.isEmpty()) {
+      return doubts.get(0);
+    }
+    if (reasons.isEmpty() && wins.isAnswered()
         && wins.areCompeting()
         && wins.refusals().size() == comparison.listFullRuns().size()) {
       return new Judgment.Undecided(

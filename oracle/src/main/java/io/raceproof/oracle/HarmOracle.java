@@ -72,6 +72,13 @@ public final class HarmOracle {
     // Unmasked answers cannot show a refusal, so only full orders are references until masking.
     Comparison raw = new Comparison(context, suspect, context.observer()::observeRaw);
     raw.addReferences(Set.of());
+    Judgment judgment = judgeCells(suspect, raw);
+    return judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign
+        ? new HiddenDifferences(raw).findDoubt().orElse(judgment)
+        : judgment;
+  }
+
+  private Judgment judgeCells(Subject.Suspect suspect, Comparison raw) {
     if (isSerial(raw)) {
       return new Judgment.Harmless();
     }

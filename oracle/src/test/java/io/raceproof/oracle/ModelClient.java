@@ -78,8 +78,7 @@ final class ModelClient {
               ":80",
               request.uri(),
               List.of(new HttpHeader("x-request-id", getRequestId())),
-              "",
-              body),
+              "", body, 200),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;
@@ -202,6 +201,10 @@ final class ModelClient {
 
   /** Calls the third party, which accepts. */
   void post(String path, String body, String idempotencyKey) {
+    post(path, body, idempotencyKey, 200);
+  }
+
+  void post(String path, String body, String idempotencyKey, int status) {
     replayOrRun(
         () -> {
           addStep(
@@ -210,8 +213,7 @@ final class ModelClient {
                   "gateway:443",
                   path,
                   List.of(new HttpHeader("idempotency-key", idempotencyKey)),
-                  body,
-                  "accepted"),
+                  body, "accepted", status),
               List.of(),
               RunStep.Execution.BORROWED);
           return "";
@@ -316,7 +318,7 @@ final class ModelClient {
       String uri,
       List<HttpHeader> headers,
       String requestBody,
-      String responseBody) {
+      String responseBody, int status) {
     return new Operation(
         Protocol.HTTP,
         target,
@@ -326,7 +328,7 @@ final class ModelClient {
                 headers,
                 HttpBody.of(Bytes.ofUtf8(requestBody)))
             .encode(),
-        new RecordedResponse(200, List.of(), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
+        new RecordedResponse(status, List.of(), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
         Completion.REPLIED);
   }
 

@@ -42,12 +42,9 @@ final class Replacements {
 
   Replacements(boolean replay) {
     if (replay) {
-      addRule(
-          ProcessCalls.class,
-          "lang/Thread lang/ProcessHandle lang/management/RuntimeMXBean",
-          Thread.class,
-          ProcessHandle.class,
-          RuntimeMXBean.class);
+      addRule(ProcessCalls.class, "lang/Thread", Thread.class);
+      addRule(ProcessCalls.class, "lang/ProcessHandle", ProcessHandle.class);
+      addRule(ProcessCalls.class, "lang/management/RuntimeMXBean", RuntimeMXBean.class);
     }
     addRule(
         TimeCalls.class,

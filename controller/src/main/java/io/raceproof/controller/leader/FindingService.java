@@ -98,7 +98,7 @@ final class FindingService implements FindingStore {
                   bundle.isPresent() ? List.of() : requireSignature(state, id).listSites());
             });
     List<Finding> variants =
-        match.finding().state() == FindingState.INCONCLUSIVE
+        match.finding().state() == FindingState.INCONCLUSIVE && match.bundle().isEmpty()
             ? listSameQuestion(id)
             : match.variants();
     return new FindingDetail(
@@ -125,7 +125,7 @@ final class FindingService implements FindingStore {
           if (!history.listKeptCandidates().isEmpty()
               && (report.isPresent() || questionIds.contains(history.getId()))) {
             signatureIds.add(history.getId());
-            report.ifPresent(reruns::remove);
+            report.filter(kept -> !kept.hasUndecidedRerun()).ifPresent(reruns::remove);
           }
         });
     if (signatureIds.isEmpty() && reruns.isEmpty()) {

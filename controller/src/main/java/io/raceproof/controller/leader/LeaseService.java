@@ -142,6 +142,9 @@ final class LeaseService implements ReplayQueue {
                     .ifPresent(lease -> leases.recordProof(workerId, lease, access.getTime()));
               }
               Map<String, Long> relevant = new TreeMap<>(getJobFingerprints(workerId, jobId));
+              // Only the worker knows which builds ran. Its reports cover services outside the
+              // recording.
+              relevant.putAll(inputs.buildFingerprints());
               relevant.keySet().retainAll(services);
               return relevant;
             });

@@ -109,6 +109,13 @@ final class NodeService implements NodeRegistry {
     return agreed;
   }
 
+  /** Returns the fingerprint of the settings, if all workers have the same. */
+  Optional<Long> findAgreedSettings() {
+    List<Long> settings =
+        listSandboxes().stream().map(NodeReport.Sandbox::settingsFingerprint).distinct().toList();
+    return settings.size() == 1 ? Optional.of(settings.get(0)) : Optional.empty();
+  }
+
   int countSlots() {
     return listSandboxes().stream().mapToInt(NodeReport.Sandbox::slotCount).sum();
   }

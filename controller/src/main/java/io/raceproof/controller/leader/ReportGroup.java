@@ -13,6 +13,8 @@ import java.util.List;
 record ReportGroup(List<Report> reports) {
   private static final Comparator<Report> MOST_IMPORTANT_FIRST =
       Comparator.comparing((Report report) -> report.getState() != FindingState.CONFIRMED)
+          .thenComparing(report -> report.getState() != FindingState.INCONCLUSIVE)
+          .thenComparing(report -> report.getState() != FindingState.BENIGN)
           .thenComparing(Report::getSeverity, Comparator.reverseOrder())
           .thenComparing(report -> report.getProof().evidence() != Evidence.OBSERVED);
 

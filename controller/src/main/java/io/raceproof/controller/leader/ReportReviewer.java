@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Revisits reports when the catalog gets a new build or late events reach their windows. */
 final class ReportReviewer {
@@ -28,6 +29,7 @@ final class ReportReviewer {
 
   void enqueueReruns() throws IOException {
     Map<String, Long> builds = nodes.getAgreedFingerprints();
+    Optional<Long> settings = nodes.findAgreedSettings();
     List<String> reportIds =
         access.callLocked(
             state -> {
@@ -36,7 +38,10 @@ final class ReportReviewer {
                       .filter(job -> job.priority() == Priority.RERUN)
                       .count();
               return state.getReports().listReports().stream()
-                  .filter(report -> hasNewBuild(report, builds))
+                  .filter(
+                      report ->
+                          hasNewBuild(report, builds)
+                              || settings.filter(report::hasOutdatedSettings).isPresent())
                   .map(Report::getId)
                   .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
                   .limit(Math.max(0, MAX_QUEUED_RERUNS - queuedCount))

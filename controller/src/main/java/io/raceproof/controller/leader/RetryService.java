@@ -3,7 +3,6 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.StateCommand;
-import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.ConsultedReaders;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -96,11 +96,7 @@ final class RetryService implements ReaderRegistry {
   private synchronized List<String> selectOutdated(
       List<KeptCandidate> idle, List<KeptCandidate> queued, Map<String, String> deployedDigests) {
     Map<String, Long> builds = nodes.getAgreedFingerprints();
-    List<Long> settings =
-        nodes.listSandboxes().stream()
-            .map(NodeReport.Sandbox::settingsFingerprint)
-            .distinct()
-            .toList();
+    Optional<Long> settings = nodes.findAgreedSettings();
     Map<BlobId, Integer> previousCounts = comparedCounts;
     comparedCounts = new HashMap<>();
     Stream.concat(idle.stream(), queued.stream())
@@ -116,7 +112,7 @@ final class RetryService implements ReaderRegistry {
       comparedCounts.put(kept.job().candidate(), sites.size());
       ConsultedReaders readers = kept.inputs().readers();
       if (kept.stage() == KeptCandidate.Stage.RETRY_DUE
-          || (settings.size() == 1 && settings.get(0) != kept.inputs().settingsFingerprint())
+          || settings.filter(current -> current != kept.inputs().settingsFingerprint()).isPresent()
           || (kept.state() == FindingState.INCONCLUSIVE
               && kept.inputs().buildDigests().keySet().stream()
                   .anyMatch(

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** One signature's kept candidates: at most one per class, the strongest anomalies first. */
+/** One signature's kept candidates: undecided before benign ones, the strongest anomalies first. */
 @Stored
 final class KeptCandidates {
   private static final int MAX_COUNT = 3;
@@ -35,10 +35,11 @@ final class KeptCandidates {
     candidates.removeIf(
         kept ->
             kept.job().witness().equals(added.job().witness())
-                || (isSameClass(kept, added.job()) && kept.state() != FindingState.CONFIRMED));
+                || (isSameClass(kept, added.job()) && isReplacedBy(kept, added)));
     candidates.add(0, retried ? added.withStage(KeptCandidate.Stage.RETRIED) : added);
     candidates.sort(
         Comparator.comparing((KeptCandidate kept) -> kept.state() != FindingState.CONFIRMED)
+            .thenComparing(kept -> kept.state() != FindingState.INCONCLUSIVE)
             .thenComparing(kept -> kept.job().witness().anomaly()));
     candidates.subList(Math.min(MAX_COUNT, candidates.size()), candidates.size()).clear();
   }
@@ -62,6 +63,14 @@ final class KeptCandidates {
 
   void clear() {
     candidates.clear();
+  }
+
+  /** A benign verdict, like a refutation, does not decide another witness's anomaly. */
+  private static boolean isReplacedBy(KeptCandidate kept, KeptCandidate added) {
+    return kept.state() != FindingState.CONFIRMED
+        && !(kept.state() == FindingState.INCONCLUSIVE
+            && added.state() == FindingState.BENIGN
+            && kept.job().witnessClass().isAnomalous());
   }
 
   private static boolean isUndecidedIn(KeptCandidate kept, Job job) {

@@ -48,6 +48,15 @@ public final class Report {
   private long occurrenceCount;
   private boolean fixed;
   private boolean benign;
+
+  /**
+   * Whether the last rerun was inconclusive, so that no earlier one speaks for the current build.
+   */
+  private boolean undecided;
+
+  /** The settings of the last rerun, if that did not reproduce the harm; otherwise null. */
+  private @Nullable Long rerunSettingsFingerprint;
+
   private boolean announced;
   private String rerunNote = "";
   private String lateEvidence = "";
@@ -114,6 +123,9 @@ public final class Report {
   }
 
   public FindingState getState() {
+    if (undecided && (fixed || benign)) {
+      return FindingState.INCONCLUSIVE;
+    }
     if (fixed) {
       return FindingState.FIXED;
     }
@@ -141,6 +153,17 @@ public final class Report {
   /** Returns the fingerprints, by service, of the builds on which the schedule last ran. */
   public Map<String, Long> getBuildFingerprints() {
     return Collections.unmodifiableMap(buildFingerprints);
+  }
+
+  public boolean hasUndecidedRerun() {
+    return undecided;
+  }
+
+  /** Whether the last rerun was undecided or benign, under other settings than the given ones. */
+  public boolean hasOutdatedSettings(long settingsFingerprint) {
+    return (undecided || benign)
+        && rerunSettingsFingerprint != null
+        && rerunSettingsFingerprint != settingsFingerprint;
   }
 
   public boolean isAnnounced() {
@@ -233,19 +256,23 @@ public final class Report {
   void recordRerun(StateCommand.CompleteJob rerun) {
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
-    if (verdict instanceof Verdict.Inconclusive) {
+    undecided = verdict instanceof Verdict.Inconclusive;
+    rerunSettingsFingerprint = rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
+    if (undecided) {
       rerunNote =
           "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
     } else if (verdict instanceof Verdict.Benign) {
       markBenign(verdict.describeReason());
     } else {
       fixed = true;
+      benign = false;
       rerunNote = "the catalog's new build is free of the harm: " + verdict.describeReason();
     }
   }
 
   void markBenign(String reason) {
     fixed = false;
+    undecided = false;
     benign = true;
     rerunNote = reason;
   }
@@ -264,6 +291,8 @@ public final class Report {
 
   private void markReproduced(Instant at) {
     rerunNote = fixed ? "reopened after a fix" : "";
+    undecided = false;
+    rerunSettingsFingerprint = null;
     if (fixed || benign) {
       fixed = false;
       benign = false;

@@ -294,6 +294,55 @@ class FindingLifecycleTest {
     assertThat(leader.leaseJob()).isNull();
   }
 
+  @Test
+  void fixedReportIsUndecidedOnABuildWhoseRerunIs() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    rerunOnBuild(2, REFUTED);
+    rerunOnBuild(3, new Verdict.Inconclusive("the service did not start", "raise startup_timeout"));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings()).isEmpty();
+
+    leader.settingsFingerprint++;
+    rerunOnBuild(3, createConfirmed("a"));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void benignReportIsRerunUnderNewDeclarations() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    rerunOnBuild(2, new Verdict.Benign("stock:1 is declared as bookkeeping"));
+
+    leader.settingsFingerprint++;
+    rerunOnBuild(2, createConfirmed("a"));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void rerunCountsForTheBuildThatRanAfterARollbackAndALeaderChange() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(1);
+    ReplayJob job = leader.leaseJob();
+    leader.startTerm();
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.ranBuilds = Map.of(Samples.SERVICE, 2L);
+    leader.completeJob(job, REFUTED);
+    leader.advanceSeconds(1);
+
+    assertThat(leader.leaseJob()).isNotNull();
+  }
+
+  @Test
+  void benignOccurrenceDoesNotCloseAnUndecidedAnomaly() throws IOException {
+    Witness first = createAnomaly(1);
+    leader.replayWitness(first, new Verdict.Inconclusive("a total differs", "declare it"));
+    leader.replayWitness(first.withEventIds(first.second(), first.first()), new Verdict.Benign("it expires"));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+  }
+
   private void rerunOnBuild(long fingerprint, Verdict verdict) throws IOException {
     leader.reportWorker(TestLeader.WORKER, fingerprint);
     leader.advanceSeconds(1);

@@ -44,6 +44,7 @@ final class TestLeader implements Consensus {
   Instant now = Instant.parse("2027-01-08T00:00:00Z");
   Configuration configuration = Configuration.EMPTY;
   long settingsFingerprint;
+  Map<String, Long> ranBuilds = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
   private LeaderServices services;
 
@@ -107,7 +108,7 @@ final class TestLeader implements Consensus {
             job.jobId(),
             verdict,
             new ReplayInputs(
-                settingsFingerprint, job.decodeCandidate().getBuildDigests(), readers));
+                settingsFingerprint, job.decodeCandidate().getBuildDigests(), readers, ranBuilds));
   }
 
   void replayWitness(Witness witness, Verdict verdict) throws IOException {

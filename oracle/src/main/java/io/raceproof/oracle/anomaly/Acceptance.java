@@ -37,7 +37,7 @@ public enum Acceptance {
         : ACCEPTED;
   }
 
-  private static boolean hasStatus(Behavior behavior, IntPredicate condition) {
+  static boolean hasStatus(Behavior behavior, IntPredicate condition) {
     return behavior
         .findRoot()
         .flatMap(Messages::decodeResponse)

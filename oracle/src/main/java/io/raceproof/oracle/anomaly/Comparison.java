@@ -1,5 +1,6 @@
 package io.raceproof.oracle.anomaly;
 
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
@@ -40,7 +41,8 @@ public final class Comparison {
   private final Observation suspect;
   private final Map<List<Integer>, Observation> serialRuns = new LinkedHashMap<>();
   private final Map<Observation, List<Cell>> differences = new LinkedHashMap<>();
-  private final Map<Integer, Acceptance> acceptances = new HashMap<>();
+  private final Map<Observation, List<Cell>> leftovers = new HashMap<>();
+private final Map<Integer, Acceptance> acceptances = new HashMap<>();
   private @Nullable Inputs inputs;
   private @Nullable DependencyGraph graph;
   private @Nullable Set<List<Object>> serialSteps;
@@ -58,20 +60,18 @@ public final class Comparison {
 
   /**
    * Adds the order as a reference. If it omits an actor, what that actor adds or writes for itself
-   * is no difference.
-   */
+   * is no difference, but may be a {@link #listLeftovers leftover}.
+*/
   public void addReference(List<Integer> order) {
     Observation reference = getSerialRun(order);
     List<Cell> cells = new ArrayList<>(suspect.listDifferences(reference));
-    cells.removeIf(
-        cell -> {
-          List<StepAccess> writes =
+    List<Cell> left = new ArrayList<>();
+cells.removeIf( cell -> { List<StepAccess> writes =
               suspect
                   .streamWrites(cell)
                   .filter(write -> write.getActor() >= 0 && !order.contains(write.getActor()))
                   .toList();
-          return !writes.isEmpty()
-              && (!reference.isWritten(cell)
+          boolean own = !writes.isEmpty() && (!reference.isWritten(cell)
                   || (cell.element() != null
                       && reference
                               .findNumber(cell)
@@ -79,8 +79,38 @@ public final class Comparison {
                               .compareTo(suspect.findNumber(cell).orElseThrow())
                           < 0)
                   || listFullRuns().stream().anyMatch(full -> full.agreesOn(cell, suspect)));
+          if (own && isLeftover(cell, writes)) {
+            left.add(cell);
+            return !context.isBusiness(cell);
+          }
+          return own;
         });
     differences.put(reference, cells);
+    leftovers.put(reference, left);
+  }
+
+  /**
+   * Lists what the actors that {@code reference} omits have changed, although a serial refusal
+   * would not: work that they did not undo, and amounts that they moved.
+   */
+  public List<Cell> listLeftovers(Observation reference) {
+    return List.copyOf(leftovers.getOrDefault(reference, List.of()));
+  }
+
+  private boolean isLeftover(Cell cell, List<StepAccess> writes) {
+    int actor = writes.get(0).getActor();
+    Observation alone = getSoloRun(actor);
+    List<Observation> refusals = streamFullRuns().filter(run -> run.getBehavior(actor).omitsActionOf(alone.getBehavior(actor))).toList();
+    if (!getInputs().belongsToEntity(cell) || suspect.agreesOn(cell, seed) || refusals.stream().anyMatch(run -> run.isWrittenBy(cell, actor))) {
+      return false;
+    }
+    boolean existed = cell.element() == null && seed.getValue(cell) != null;
+    boolean reacts = suspect.streamAccesses(actor).anyMatch(write -> write.isWrite() && isContentionStep(write.step()));
+    boolean abandoned = !refusals.isEmpty() && suspect.agreesOn(cell, alone) && (existed || !reacts);
+    boolean movesAmount = cell.element() == null
+        && suspect.findNumber(cell).isPresent()
+        && writes.stream().anyMatch(write -> !write.access().isUnitIncrement() && (existed || write.getType() == AccessType.INCREMENT));
+    return abandoned || movesAmount;
   }
 
   /** Adds every order that omits only actors whose acceptance is one of {@code omitted}. */
@@ -179,12 +209,11 @@ public final class Comparison {
   }
 
   /**
-   * Whether the request has a safe method and keeps to it: it changes no stored record and hands no
-   * work to a consumer.
-   */
+   * Whether the request has a safe method and keeps to it: it changes no stored record, hands no
+   * work to a consumer, and its success does not make a later request fail.
+*/
   public boolean isReadOnly(int actor) {
-    return getSoloBehavior(actor).hasSafeMethod()
-        && getSoloBehavior(actor)
+    return getSoloBehavior(actor).hasSafeMethod() && !usesUpPermission(actor) && getSoloBehavior(actor)
             .streamEvents()
             .noneMatch(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty())
         && getSoloRun(actor)
@@ -196,6 +225,12 @@ public final class Comparison {
                         && !write.getResource().field().isEmpty()
                         && seed.streamCells()
                             .anyMatch(cell -> cell.resource().equals(write.getResource())));
+  }
+
+  private boolean usesUpPermission(int actor) {
+    return Acceptance.hasStatus(getSoloBehavior(actor), status -> status < 400)
+        && streamActors().allMatch(other -> getSoloBehavior(other).hasSafeMethod())
+        && streamFullRuns().anyMatch(run -> Acceptance.hasStatus(run.getBehavior(actor), status -> status >= 400));
   }
 
   /**
@@ -334,8 +369,8 @@ public final class Comparison {
     for (List<Cell> cells : differences.values()) {
       removed |= cells.removeIf(harmless);
     }
-    return removed;
-  }
+    leftovers.values().forEach(cells -> cells.removeIf(harmless));
+return removed; }
 
   /**
    * Returns the {@code selected} differences if they set the suspect run apart from every

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.consequence;
 
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
@@ -33,17 +34,42 @@ import org.jspecify.annotations.Nullable;
  */
 public record Healing(Comparison comparison) {
   /**
-   * Whether the cell's key expires in time: in the suspect run or, if it is absent there, in the
-   * serial runs.
+   * Whether the cell's key expires in time, and the suspect run then equals some serial order. The
+   * expiry of a key that every serial order keeps is itself a lasting difference.
    */
   public boolean expiresInTime(Cell cell) {
-    return comparison
-        .streamEntries(cell)
-        .findFirst()
-        .filter(
-            entry ->
-                entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis())
-        .isPresent();
+    Predicate<Observation> endsAbsent =
+        run -> run.streamEntries(cell).allMatch(entry -> entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis());
+    return comparison.streamEntries(cell).findAny().isPresent()
+        && endsAbsent.test(comparison.getSuspect())
+        && comparison.streamFullRuns().anyMatch(endsAbsent)
+        && comparison.streamAllRuns().filter(run -> run.streamEntries(cell).findAny().isPresent()).limit(1).allMatch(endsAbsent);
+  }
+
+  /**
+   * Whether each request stores the key anew with the content that it found. That restarts the time
+   * to live and carries a difference along for as long as requests keep coming.
+   */
+  public boolean isCarriedForward(Cell cell) {
+    return comparison.streamFullRuns().allMatch(
+        serial -> {
+          List<Integer> order = serial.getRun().actorOrder();
+          int last = order.get(order.size() - 1);
+          return serial.streamWrites(cell).anyMatch(write -> write.getActor() == last && write.getType() == AccessType.WRITE)
+              && serial.streamAccesses(cell).anyMatch(read -> read.getActor() == last && read.getType() == AccessType.READ)
+              && serial.listDifferences(comparison.getSoloRun(last)).stream().anyMatch(other -> other.getKey().equals(cell.getKey()));
+        });
+  }
+
+  /** Whether a reader causes a declared effect with other arguments than after any serial order. */
+  public boolean reachesEffect(Cell cell) {
+    Probes probes = new Probes(comparison);
+    Predicate<Observation> hasEffect = run -> run.streamCells().anyMatch(other -> other.kind() == Cell.Kind.EFFECT);
+    return probes.streamProbes(cell)
+        .filter(probe -> !probe.own())
+        .anyMatch(probe -> comparison.streamFullRuns().allMatch(
+            serial -> probes.haveOtherResults(probe, getSuspectExperiment(), serial.toExperiment(),
+                (first, second) -> hasEffect.test(first) && hasEffect.test(second) && Probes.haveOtherEffects(first, second))));
   }
 
   /**
@@ -76,7 +102,7 @@ public record Healing(Comparison comparison) {
    * Describes the job that repairs the key of {@code cell} in time, or the reader that recovers its
    * value.
    */
-  public Optional<String> findRepair(Cell cell) {
+  public Optional<Repair> findRepair(Cell cell) {
     Probes probes = new Probes(comparison);
     List<Probes.BoundProbe> bound = probes.listProbes(cell);
     String key = comparison.findConcreteKey(cell).key();
@@ -87,15 +113,20 @@ public record Healing(Comparison comparison) {
       if (!bound.isEmpty()
           && bound.stream().allMatch(probe -> forgetsInTime(probe, cell, reference))
           && !probes.hasUnboundReader(cell)) {
-        return Optional.of(key + " has no effect after max_staleness");
+        // Later requests may use another key, while this one keeps its wrong value.
+        boolean abandoned = comparison.getSuspect().streamEntries(cell).anyMatch(entry -> !entry.expiring())
+            && bound.stream().anyMatch(probe -> comparison.getObserver()
+                .observeRaw(getSuspectExperiment().withProbe(probe.probe().withDelay(comparison.getMaxStaleness())))
+                .filter(later -> later.streamAccesses(cell).findAny().isEmpty()).isPresent());
+        return Optional.of(new Repair(key + " has no effect after max_staleness", abandoned ? "it never expires, so other code may still read it" : null));
       }
-      Optional<String> repair =
+      Optional<Repair> repair =
           probes
               .streamProbes(cell, reader -> isDue(reader.period()))
               .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
               .map(
                   probe ->
-                      Phrases.describeSite(probe.root().site()) + " repairs " + key + " in time")
+                      new Repair(Phrases.describeSite(probe.root().site()) + " repairs " + key + " in time", findSideEffect(probe, cell, reference).map(other -> "only then it also writes " + other.getKey().key()).orElse(null)))
               .findFirst()
               .or(
                   () ->
@@ -117,10 +148,9 @@ public record Healing(Comparison comparison) {
                                                               || showsCell(first, second, cell))))
                           .map(
                               probe ->
-                                  Phrases.describeSite(probe.root().site())
-                                      + " detects that "
+                                  new Repair(Phrases.describeSite(probe.root().site()) + " detects that "
                                       + key
-                                      + " is out of date and answers correctly"));
+                                      + " is out of date and answers correctly", null)));
       if (repair.isPresent()) {
         return repair;
       }
@@ -185,11 +215,26 @@ public record Healing(Comparison comparison) {
                                     .allMatch(
                                         other ->
                                             before.contains(other)
-                                                // What the job writes only when it finds damage is
-                                                // its own record of the repair.
+                                                // findSideEffect judges what the job writes only here.
                                                 || (other.isState()
                                                     && expected.agreesOn(other, reference)))))
         .isPresent();
+  }
+
+  /**
+   * Finds another key that the job changes only after the suspect run. It may be a record of the
+   * repair, or the damage that the job does with the wrong value. A count of repairs is neither.
+   */
+  private Optional<Cell> findSideEffect(Probes.BoundProbe job, Cell cell, Observation reference) {
+    Observer observer = comparison.getObserver();
+    Observation repaired = observer.observeMasked(getSuspectExperiment().withProbe(job.probe())).orElseThrow();
+    List<Cell> before = comparison.getSuspect().listDifferences(reference);
+    return repaired.listDifferences(observer.observeMasked(reference.toExperiment().withProbe(job.probe())).orElseThrow()).stream()
+        .filter(other -> !before.contains(other)
+            && !other.getKey().equals(cell.getKey())
+            && !comparison.getContext().isDeclared(other, ResourceDeclaration.Kind.BOOKKEEPING)
+            && !repaired.streamWrites(other).allMatch(write -> write.access().isUnitIncrement()))
+        .findFirst();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Healing;
@@ -241,6 +242,20 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                             .getSoloRun(actor)
                             .streamWrites(checked)
                             .anyMatch(this::isOmitted)));
+  }
+
+  /**
+   * Whether the actor is also refused once the checked keys have expired. They are then a permission
+   * that is used up, and not a limit that lapses.
+   */
+  boolean outlastsExpiry() {
+    List<StateEdit> expiries = listCheckedCells().stream().flatMap(before::streamEntries).map(entry -> new StateEdit(entry.key(), null)).distinct().toList();
+    return expiries.stream().anyMatch(edit -> comparison.getTrial().seed().findValue(edit.key()).isPresent())
+        && getBehavior().findRoot()
+            .flatMap(root -> comparison.getObserver().observeRaw(
+                before.toExperiment().withFinalEdits(expiries).withProbe(new Probe(root.position().traceId(), Map.of()))))
+            .filter(run -> Collections.disjoint(run.getBehavior(0).actions(), listOmittedActions()))
+            .isPresent();
   }
 
   /** Whether the same request is accepted once the maximum staleness has passed. */

@@ -23,6 +23,12 @@ public final class Remedies {
                     .replace(KeyPattern.PLACEHOLDER, "*"));
   }
 
+  /** For a difference that no declaration can turn into a proof. */
+  public static String declareHarmless(Comparison comparison, Cell cell) {
+    return "make the requests' steps atomic or, if the difference is harmless, add resources: [{keys: \"%s\", kind: bookkeeping}]"
+        .formatted(comparison.getInputs().inferPattern(cell.getKey().key()).replace(KeyPattern.PLACEHOLDER, "*"));
+  }
+
   public static String declareInvariant(Comparison comparison) {
     return "invariants: [{name: NAME, keys: \"%s\", expression: CONDITION}]"
         .formatted(

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Decisions;
@@ -25,7 +26,11 @@ public record WorkCounts(Comparison comparison) {
       return false;
     }
     boolean readOnlyRequests =
-        accesses.stream().allMatch(access -> comparison.isReadOnly(access.getActor()));
+        accesses.stream().allMatch(access -> comparison.isReadOnly(access.getActor()))
+ // An amount that is added past a check is the work itself, whatever the request's method.
+ && (accesses.stream().allMatch(access -> access.getType() != AccessType.INCREMENT || access.access().isUnitIncrement())
+     || !comparison.getInputs().belongsToEntity(cell)
+     || Refusal.listEscaped(comparison).stream().noneMatch(refusal -> refusal.isAnswered() && refusal.prevents(cell)));
     boolean undisturbedPath =
         comparison
             .streamActors()

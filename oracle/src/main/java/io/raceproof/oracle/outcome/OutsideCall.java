@@ -64,6 +64,18 @@ public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) 
     return accepted;
   }
 
+  /**
+   * Counts the calls that were or may have been accepted, those with equal idempotency keys once.
+   * Only a reply of status 4xx shows a refusal: a timeout, a redirect or a server error does not.
+   */
+  public static long countUnrefused(List<OutsideCall> calls) {
+    Set<String> idempotencyKeys = new HashSet<>();
+    return calls.stream()
+        .filter(call -> Messages.decodeResponse(call.getEvent()).filter(response -> response.status() / 100 == 4).isEmpty())
+        .filter(call -> call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true))
+        .count();
+  }
+
   public Event getEvent() {
     return step.event();
   }

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The operator's statements that verdicts rely on. They hold no secrets.
@@ -28,6 +31,19 @@ public record Declarations(
       List<ResourceDeclaration> resources,
       List<Invariant> invariants) {
     this(dependencies, resources, invariants, DEFAULT_MAX_STALENESS);
+  }
+
+  /** Adds those of {@code fallback}, which apply only where none of these does. */
+  public Declarations withFallback(Declarations fallback) {
+    Set<String> names = invariants.stream().map(Invariant::name).collect(Collectors.toSet());
+    return new Declarations(
+        Stream.concat(dependencies.stream(), fallback.dependencies.stream()).distinct().toList(),
+        Stream.concat(resources.stream(), fallback.resources.stream()).distinct().toList(),
+        Stream.concat(
+                invariants.stream(),
+                fallback.invariants.stream().filter(other -> !names.contains(other.name())))
+            .toList(),
+        maxStaleness.equals(DEFAULT_MAX_STALENESS) ? fallback.maxStaleness : maxStaleness);
   }
 
   /** Returns the first dependency that matches {@code method} and {@code host:port/path}. */

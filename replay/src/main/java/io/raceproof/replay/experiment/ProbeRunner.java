@@ -102,6 +102,11 @@ final class ProbeRunner {
       }
     }
     ReplayPlan plan = planProbe(probe, changedKeys);
+    Event root = plan.actors().roots().get(0);
+    if (!plan.liveSet().contains(root)) {
+      throw new SandboxException(
+          "The catalog has no entry for the reader " + root.origin().service(), "");
+    }
     return Scheduler.executeSchedule(
             context.withPlan(plan).withSeed(new PreparedSeed(seed, () -> {})),
             Schedule.ofReference(List.of(0)).withPerturbation(perturbation),

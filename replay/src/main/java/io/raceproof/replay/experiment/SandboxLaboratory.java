@@ -232,6 +232,12 @@ public final class SandboxLaboratory implements Laboratory {
         experiment.seedEdits().isEmpty()
             && experiment.perturbation() == Perturbation.NONE
             && !experiment.shiftsSequences();
+    if (statefulProcesses
+        && original.isEmpty()
+        && experiment.subject() instanceof Subject.Counterfactual) {
+      // No earlier run would show that this one has left its path.
+      context.testbed().restartProcessesWithSpares();
+    }
     // A probe that changed nothing leaves the state ready for the next one.
     Run run =
         unaltered

@@ -11,6 +11,7 @@ import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ClassArchive;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A job that a worker sends to its {@link SandboxHost}. */
@@ -23,6 +24,17 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
+  /** Lists the services that the request may start, apart from readers. */
+  default Set<String> listServices() {
+    if (this instanceof ProveCandidate prove) {
+      return prove.candidate().getBuildDigests().keySet();
+    }
+    if (this instanceof RerunBundle rerun) {
+      return rerun.bundle().candidate().getBuildDigests().keySet();
+    }
+    return this instanceof CheckService check ? Set.of(check.service()) : Set.of();
+  }
+
   record ProveCandidate(Candidate candidate, Declarations declarations, ProvenCauses provenCauses)
       implements HostRequest {}
 

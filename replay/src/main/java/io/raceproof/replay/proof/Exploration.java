@@ -1,26 +1,20 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.harm.InvariantEvaluator;
-import io.raceproof.protocol.config.Dependency;
-import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
-import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +26,6 @@ final class Exploration {
   /** Bounds the search for requests with hundreds of operations, such as batch jobs. */
   private static final int MAX_OPERATION_COUNT = 8_000;
 
-  private static final String SETTINGS_REMEDY =
-      "give the services in the catalog the settings and credentials that they need";
-
   private final RunContext context;
   private final ReplayPlan plan;
   private final Runner runner;
@@ -42,8 +33,8 @@ final class Exploration {
   private final Options options;
   private final ReferenceRuns references;
   private final SuspectJudge judge;
-  private final List<RunStep> suspectSteps = new ArrayList<>();
-  private Verdict.@Nullable Inconclusive firstDoubt;
+  private final Clearance clearance;
+  private int operationCount;
   private @Nullable Schedule harmfulSchedule;
 
   /**
@@ -59,7 +50,8 @@ final class Exploration {
     plan = context.plan();
     runner = new Runner(context, options.reuse);
     references = new ReferenceRuns(runner);
-    judge = new SuspectJudge(context, runner, references, options, this::addDoubt);
+    clearance = new Clearance(context, runner, references, options);
+    judge = new SuspectJudge(context, runner, references, options, clearance);
   }
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
@@ -82,7 +74,7 @@ final class Exploration {
       // The replay that lacked those events may have left a wrong value in a cache.
       context.testbed().restartProcesses();
     }
-    if (options.recordedBuild
+    if (options.recordedBuild()
         && options.reuse == ProcessReuse.WARM
         && context.testbed().hasFreshProcesses()) {
       judge.runCold();
@@ -104,8 +96,9 @@ final class Exploration {
     for (List<Integer> order : orders) {
       runReference(order);
     }
-    if (firstDoubt != null) {
-      return firstDoubt;
+    Optional<Verdict.Inconclusive> doubt = clearance.findDoubt();
+    if (doubt.isPresent()) {
+      return doubt.get();
     }
     ScheduleSearch search = startSearch(orders);
     if (options.provenSchedule != null) {
@@ -115,7 +108,7 @@ final class Exploration {
     for (Optional<Schedule> next = search.takeSchedule();
         next.isPresent();
         next = search.takeSchedule()) {
-      if (runCount >= getMaxRunCount() || suspectSteps.size() > MAX_OPERATION_COUNT) {
+      if (runCount >= getMaxRunCount() || operationCount > MAX_OPERATION_COUNT) {
         addCutoff(runCount);
         break;
       }
@@ -126,16 +119,7 @@ final class Exploration {
         return new Verdict.Confirmed(proof.get());
       }
     }
-    findRejectedRequest().ifPresent(this::addDoubt);
-    if (plan.writesContestedKey() && !attemptsWrite() && !writesOnRecordedValues()) {
-      addDoubt(
-          new Verdict.Inconclusive(
-              "In the sandbox, neither request writes " + plan.contested().key(), SETTINGS_REMEDY));
-    }
-    checkEffectsReached();
-    return firstDoubt != null
-        ? firstDoubt
-        : new Verdict.Refuted("No schedule did harm (" + runCount + " tried)");
+    return clearance.decideVerdict(runCount);
   }
 
   private boolean followsPublishers(List<Integer> order) {
@@ -166,30 +150,38 @@ final class Exploration {
 
       RunResult suspect = runner.execute(schedule);
       search.addResult(schedule, suspect);
-      suspectSteps.addAll(suspect.operations());
+      operationCount += suspect.operations().size();
+      clearance.addRun(suspect.run());
       if (serialDoubt != null) {
         if (!suspect.isSerialPair()) {
-          addDoubt(serialDoubt);
+          clearance.addDoubt(serialDoubt);
         }
         return Optional.empty();
       }
       return suspect.feasible() ? judge.proveHarm(schedule, suspect) : Optional.empty();
     } catch (SandboxException e) {
-      addDoubt(e.toVerdict());
+      clearance.addDoubt(e.toVerdict());
       return Optional.empty();
     }
   }
 
   private int getMaxRunCount() {
-    return options.reuse == ProcessReuse.NONE || plan.actors().size() > 2
+    return options.reuse == ProcessReuse.NONE || isSupplementary()
         ? MAX_RUN_COUNT / 4
         : MAX_RUN_COUNT;
   }
 
-  /** The pair's search decides a witness. Further actors only add schedules to it. */
+  /**
+   * The pair's search decides a witness, and further actors only add schedules to it. A rerun has
+   * them because its harm needs them.
+   */
+  private boolean isSupplementary() {
+    return plan.actors().size() > 2 && options.recordedBuild();
+  }
+
   private void addCutoff(int runCount) {
-    if (plan.actors().size() == 2) {
-      addDoubt(
+    if (!isSupplementary()) {
+      clearance.addDoubt(
           new Verdict.Inconclusive(
               "The first " + runCount + " schedules did no harm, but the requests have more", ""));
     }
@@ -205,87 +197,18 @@ final class Exploration {
             .flatMap(step -> step.event().accesses().stream())
             .anyMatch(
                 access ->
-                    options.recordedBuild
+                    options.recordedBuild()
                         ? plan.isContested(access.resource().key())
                         : access.resource().store().startsWith(scheme));
-    if (!reached && firstDoubt == null) {
+    if (!reached && clearance.findDoubt().isEmpty()) {
       Verdict.Inconclusive doubt =
           findRejectedRequest()
               .orElse(
                   new Verdict.Inconclusive(
                       "In the sandbox, neither request reaches " + plan.contested().key(),
-                      SETTINGS_REMEDY));
+                      PathCoverage.SETTINGS_REMEDY));
       throw runner.explainDivergence(doubt.reason(), doubt.remedy());
     }
-  }
-
-  /** Another build may use other keys. */
-  private boolean attemptsWrite() {
-    return Stream.concat(references.streamSteps(), suspectSteps.stream())
-        .flatMap(step -> step.event().accesses().stream())
-        .anyMatch(
-            access ->
-                access.type() != AccessType.READ
-                    && (!options.recordedBuild || plan.isContested(access.resource().key())));
-  }
-
-  /**
-   * A third request may have supplied the work, so that the actors have none on their common seed.
-   */
-  private boolean writesOnRecordedValues() throws IOException {
-    runOnRecordedValues();
-    return attemptsWrite();
-  }
-
-  private void runOnRecordedValues() throws IOException {
-    for (int actor : options.recordedBuild ? plan.listActors() : List.<Integer>of()) {
-      suspectSteps.addAll(
-          runner
-              .execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor)))
-              .operations());
-    }
-  }
-
-  /**
-   * An actor that never reaches its declared effect, as without a gateway's credential, refutes
-   * nothing.
-   */
-  private void checkEffectsReached() throws IOException {
-    if (firstDoubt != null || !options.recordedBuild || findUnreachedEffect().isEmpty()) {
-      return;
-    }
-    runOnRecordedValues();
-    findUnreachedEffect()
-        .map(
-            call ->
-                new Verdict.Inconclusive(
-                    "In the sandbox, %s %s never makes its recorded call to %s"
-                        .formatted(
-                            call.origin().service(),
-                            call.site().endpoint(),
-                            call.operation().target()),
-                    SETTINGS_REMEDY))
-        .ifPresent(this::addDoubt);
-  }
-
-  private Optional<Event> findUnreachedEffect() {
-    return plan.eventsByActor().stream()
-        .flatMap(List::stream)
-        .filter(
-            call ->
-                call.kind() == EventKind.CALL
-                    && plan.liveSet().contains(call)
-                    && Events.findDependencyKind(call, plan.declarations())
-                        == Dependency.Kind.EFFECT)
-        .filter(
-            call ->
-                Stream.concat(references.streamSteps(), suspectSteps.stream())
-                    .map(RunStep::event)
-                    .noneMatch(
-                        event ->
-                            event.kind() == EventKind.CALL
-                                && event.operation().target().equals(call.operation().target())))
-        .findFirst();
   }
 
   private Optional<Verdict.Inconclusive> findRejectedRequest() {
@@ -300,6 +223,7 @@ final class Exploration {
 
   private void runReference(List<Integer> order) throws IOException {
     RunResult result = references.addRun(order);
+    clearance.addRun(result.run());
     if (result.doubt() == null) {
       return;
     }
@@ -310,7 +234,7 @@ final class Exploration {
         && !canSerialOrderHarm()) {
       serialDoubt = result.doubt();
     } else {
-      addDoubt(result.doubt());
+      clearance.addDoubt(result.doubt());
     }
   }
 
@@ -320,26 +244,33 @@ final class Exploration {
             plan.declarations(), references.streamSteps().map(RunStep::event).toList());
   }
 
-  private void addDoubt(Verdict.Inconclusive doubt) {
-    firstDoubt = firstDoubt == null ? doubt : firstDoubt;
-  }
+  /**
+   * What a verdict must account for.
+   *
+   * @param rerunProof the proof that is repeated on the catalog's build; null for a first proof, on
+   *     the recorded build
+   * @param explainsAnomaly whether the plan's actors showed an anomaly in production
+   */
+  record Goal(@Nullable Proof rerunProof, boolean explainsAnomaly) {}
 
   /**
    * How to explore.
    *
-   * @param recordedBuild whether this is the first proof, on the recorded build, as opposed to a
-   *     rerun
    * @param provenSchedule if not null, the plan is a variant of one on which this schedule has been
    *     proven harmful
    */
   record Options(
       ReaderSource readers,
-      boolean recordedBuild,
+      Goal goal,
       ProvenCauses provenCauses,
       ProcessReuse reuse,
       @Nullable Schedule provenSchedule) {
+    boolean recordedBuild() {
+      return goal.rerunProof == null;
+    }
+
     Options withoutReuse() {
-      return new Options(readers, recordedBuild, provenCauses, ProcessReuse.NONE, provenSchedule);
+      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, provenSchedule);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -87,7 +88,7 @@ public final class Prover {
         plan,
         new Exploration.Options(
             variantReaders,
-            true,
+            new Exploration.Goal(null, /* explainsAnomaly= */ false),
             provenCauses,
             lastReuse,
             Objects.requireNonNull(lastHarmfulSchedule)));
@@ -97,35 +98,40 @@ public final class Prover {
     if (!candidate.missingEvidence().isEmpty()) {
       return new Verdict.Inconclusive("The candidate is incomplete", "wait for a later occurrence");
     }
-    return prove(candidate, true, true);
+    return prove(candidate, null, true);
   }
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
   public Verdict rerunBundle(Bundle bundle) {
     boolean withThirdActor = bundle.proof().actors().size() > 2;
     Candidate candidate = bundle.candidate().withEvents(bundle.proof().borrowedEvents());
-    Verdict verdict = prove(candidate, false, withThirdActor);
+    Verdict verdict = prove(candidate, bundle.proof(), withThirdActor);
+    if (verdict instanceof Verdict.Ordered) {
+      return new Verdict.Inconclusive(
+          "The recorded requests are now taken to be ordered, so nothing ran on this build",
+          "wait for a later occurrence");
+    }
     return verdict instanceof Verdict.Confirmed
         ? new Repartitioning(testbed, stores, declarations)
             .applyTo(candidate)
-            .map(moved -> prove(moved, false, withThirdActor))
+            .map(moved -> prove(moved, bundle.proof(), withThirdActor))
             .orElse(verdict)
         : verdict;
   }
 
-  private Verdict prove(Candidate candidate, boolean recordedBuild, boolean withThirdActor) {
+  private Verdict prove(Candidate candidate, @Nullable Proof rerunProof, boolean withThirdActor) {
     try {
       Planner planner = new Planner(candidate, declarations, testbed::canStartService);
       lastPlanSelector = Prover::selectPair;
       Verdict verdict =
-          planner.planPair().map(pair -> provePlan(candidate, pair, recordedBuild)).orElse(ORDERED);
+          planner.planPair().map(pair -> provePlan(candidate, pair, rerunProof)).orElse(ORDERED);
       if (verdict instanceof Verdict.Inconclusive doubt && doubt.missingOperation() != null) {
         // The publishers may have written what the deliveries lack.
         lastPlanSelector = variant -> variant.planPublishers().orElseThrow();
         verdict =
             planner
                 .planPublishers()
-                .flatMap(plan -> provePublishers(candidate, plan, recordedBuild))
+                .flatMap(plan -> provePublishers(candidate, plan, rerunProof))
                 .orElse(verdict);
       }
       boolean withFurtherActors =
@@ -135,7 +141,7 @@ public final class Prover {
         if (!(verdict instanceof Verdict.Confirmed)) {
           int index = widerPlans.indexOf(plan);
           lastPlanSelector = variant -> listWiderPlans(variant, true).get(index);
-          Verdict wider = provePlan(candidate, plan, recordedBuild);
+          Verdict wider = provePlan(candidate, plan, rerunProof);
           verdict =
               VERDICT_PRECEDENCE.indexOf(wider.getClass())
                       < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
@@ -144,9 +150,9 @@ public final class Prover {
         }
       }
       return verdict.dismissesWitness()
-              && recordedBuild
+              && rerunProof == null
               && planner.planUncertainIssueOrders().stream()
-                  .anyMatch(plan -> !provePlan(candidate, plan, recordedBuild).dismissesWitness())
+                  .anyMatch(plan -> !provePlan(candidate, plan, rerunProof).dismissesWitness())
           ? UNCERTAIN_ISSUE_ORDER
           : verdict;
     } catch (SandboxException e) {
@@ -156,8 +162,8 @@ public final class Prover {
 
   /** A delivery that is borrowed from the other actor may serialize the pair, and hide its harm. */
   private Optional<Verdict> provePublishers(
-      Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
-    return Optional.of(provePlan(candidate, plan, recordedBuild))
+      Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
+    return Optional.of(provePlan(candidate, plan, rerunProof))
         .filter(verdict -> verdict instanceof Verdict.Confirmed || plan.hasAllDeliveries());
   }
 
@@ -173,24 +179,30 @@ public final class Prover {
     return planner.planPair().orElseThrow();
   }
 
-  private Verdict provePlan(Candidate candidate, ReplayPlan plan, boolean recordedBuild) {
+  private Verdict provePlan(Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
     if (plan.actors().size() == 2) {
       if (isOrderedFromOutside(plan)) {
         return ORDERED;
       }
-      if (recordedBuild
+      if (rerunProof == null
           && Commutativity.commuteOn(
               plan.contested(), plan.eventsByActor().get(0), plan.eventsByActor().get(1))) {
         return COMMUTING;
       }
     }
-    if (recordedBuild && candidate.witness().anomaly() != Anomaly.NONE) {
+    boolean anomalous = rerunProof == null && candidate.witness().anomaly() != Anomaly.NONE;
+    if (anomalous) {
       // An anomaly is often a harm, whose proof would wait for a second start.
       testbed.preferFreshProcesses(plan.liveSet().getOrigins());
     }
     return explorePlan(
         plan,
-        new Exploration.Options(readers, recordedBuild, provenCauses, ProcessReuse.WARM, null));
+        new Exploration.Options(
+            readers,
+            new Exploration.Goal(rerunProof, anomalous && plan.actors().size() == 2),
+            provenCauses,
+            ProcessReuse.WARM,
+            null));
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {

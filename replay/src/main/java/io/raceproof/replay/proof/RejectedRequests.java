@@ -1,17 +1,19 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Finds a request that succeeded in production but fails authentication or crashes in every serial
- * run. Its handler did not run, so the absence of a harm refutes nothing.
+ * Finds a request or delivery that succeeded in production but fails in every run. Its handler did
+ * not run to its end, so the absence of a harm refutes nothing.
  */
 final class RejectedRequests {
   private RejectedRequests() {}
@@ -19,21 +21,25 @@ final class RejectedRequests {
   /** An injected entry has the id of the recorded one. */
   static Optional<Verdict.Inconclusive> findDoubt(List<Event> recorded, List<Event> injected) {
     for (Event entry : recorded) {
-      if (hasResponse(entry) && getStatus(entry) < 400) {
-        List<Integer> statuses =
+      if (hasEnded(entry) && findFailure(entry).isEmpty()) {
+        List<Optional<String>> failures =
             injected.stream()
-                .filter(event -> event.getId().equals(entry.getId()) && hasResponse(event))
-                .map(RejectedRequests::getStatus)
+                .filter(event -> event.getId().equals(entry.getId()) && hasEnded(event))
+                .map(RejectedRequests::findFailure)
                 .toList();
-        if (!statuses.isEmpty()
-            && statuses.stream()
-                .allMatch(status -> status == 401 || status == 403 || status >= 500)) {
+        if (!failures.isEmpty() && failures.stream().allMatch(Optional::isPresent)) {
           String service = entry.origin().service();
           return Optional.of(
               new Verdict.Inconclusive(
-                  "%s answers %s with %d in the sandbox, but with %d in production"
+                  "%s answers %s with %s in the sandbox, but %s in production"
                       .formatted(
-                          service, entry.site().endpoint(), statuses.get(0), getStatus(entry)),
+                          service,
+                          entry.site().endpoint(),
+                          failures.get(0).orElseThrow(),
+                          Messages.decodeResponse(entry)
+                              .filter(response -> entry.operation().protocol() == Protocol.HTTP)
+                              .map(response -> "with " + response.status())
+                              .orElse("succeeds")),
                   "give services."
                       + service
                       + " the env or credentials that it needs; RACEPROOF_SANDBOX_LOG=1 logs its output"));
@@ -43,13 +49,25 @@ final class RejectedRequests {
     return Optional.empty();
   }
 
-  private static boolean hasResponse(Event event) {
-    return event.kind() == EventKind.ENTRY
-        && event.operation().protocol() == Protocol.HTTP
-        && event.operation().completion() == Completion.REPLIED;
+  private static boolean hasEnded(Event event) {
+    return event.kind() == EventKind.ENTRY && event.operation().completion() != Completion.PENDING;
   }
 
-  private static int getStatus(Event entry) {
-    return RecordedResponse.decode(entry.operation().response()).status();
+  private static Optional<String> findFailure(Event entry) {
+    Optional<RecordedResponse> response = Messages.decodeResponse(entry);
+    return response
+        .map(RecordedResponse::status)
+        .filter(status -> status >= 400)
+        .map(Object::toString)
+        .or(
+            () ->
+                response
+                    .flatMap(each -> HttpHeader.findValue(each.headers(), "grpc-status"))
+                    .filter(status -> !status.equals("0"))
+                    .map(status -> "gRPC status " + status))
+        .or(
+            () ->
+                Optional.of("a failure")
+                    .filter(unused -> entry.operation().completion() != Completion.REPLIED));
   }
 }

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +33,9 @@ final class SuspectJudge {
   private final ReferenceRuns references;
   private final Reproduction reproduction;
   private final Exploration.Options options;
-  private final Consumer<Verdict.Inconclusive> doubts;
+  private final Clearance clearance;
   private final List<ProofChecker.Rejection> rejections = new ArrayList<>();
   private @Nullable TrialJudge trial;
-  private Verdict.@Nullable Benign benign;
 
   /** The runs whose harm belongs to another signature. */
   private final List<TrialJudge.JudgedRun> foreignHarms = new ArrayList<>();
@@ -47,11 +45,11 @@ final class SuspectJudge {
       Runner runner,
       ReferenceRuns references,
       Exploration.Options options,
-      Consumer<Verdict.Inconclusive> doubts) {
+      Clearance clearance) {
     this.context = context;
     this.references = references;
     this.options = options;
-    this.doubts = doubts;
+    this.clearance = clearance;
     plan = context.plan();
     reproduction = new Reproduction(context, runner, references, options);
   }
@@ -61,21 +59,12 @@ final class SuspectJudge {
     reproduction.runProductionOrder();
   }
 
-  /** A search that found only benign anomalies or invalid proofs refutes nothing. */
+  /** A search that found only invalid proofs refutes nothing. */
   Verdict completeVerdict(Verdict searched) {
-    Verdict verdict = searched instanceof Verdict.Refuted && benign != null ? benign : searched;
-    if (verdict instanceof Verdict.Refuted
-        && !foreignHarms.isEmpty()
-        && foreignHarms.get(0).judgment() instanceof Judgment.Harmful foreign) {
-      verdict =
-          new Verdict.Refuted(
-              "The only harm comes from the conflict on "
-                  + foreign.diagnosis().resources().get(0)
-                  + ", which is another finding");
-    }
-    if (!(searched instanceof Verdict.Confirmed) && !rejections.isEmpty()) {
-      verdict = rejections.get(0).toVerdict();
-    }
+    Verdict verdict =
+        searched instanceof Verdict.Confirmed || rejections.isEmpty()
+            ? searched
+            : rejections.get(0).toVerdict();
     if (trial != null) {
       trial.logTrial(
           verdict instanceof Verdict.Confirmed confirmed
@@ -102,17 +91,17 @@ final class SuspectJudge {
     }
     TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
     Judgment judgment = first.judgment();
-    if (suspect.doubt() != null && !(judgment instanceof Judgment.Harmless)) {
-      doubts.accept(suspect.doubt());
+    if (suspect.doubt() != null
+        && (options.recordedBuild() || !(judgment instanceof Judgment.Harmless))) {
+      clearance.addDoubt(suspect.doubt());
     } else if (judgment instanceof Judgment.Benign harmless) {
-      benign = new Verdict.Benign(harmless.reason());
+      clearance.addBenignRun(harmless.reason());
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
-      if (options.recordedBuild() || runsRecordedBuilds()) {
-        doubts.accept(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
-      }
+      clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
     } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
       foreignHarms.add(first);
+      clearance.addForeignHarm(harmful.diagnosis().resources().get(0));
     } else if (judgment instanceof Judgment.Harmful harmful
         && rejections.size() < MAX_REJECTION_COUNT) {
       return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));
@@ -174,12 +163,6 @@ final class SuspectJudge {
             proof.listEndpoints(),
             rejection.get().toVerdict().reason());
     return Optional.empty();
-  }
-
-  /** A rerun on unchanged builds cannot have fixed anything. */
-  private boolean runsRecordedBuilds() {
-    return plan.liveSet().getOrigins().stream()
-        .allMatch(origin -> context.testbed().getBuildDigest(origin).equals(origin.buildDigest()));
   }
 
   /**

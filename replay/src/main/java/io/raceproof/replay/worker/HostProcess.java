@@ -13,6 +13,7 @@ import io.raceproof.replay.host.JsonPipe;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.archive.ClassArchive;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.CatalogPaths;
 import io.raceproof.sandbox.testbed.SandboxLog;
 import io.raceproof.sandbox.testbed.TestbedSettings;
@@ -24,9 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,20 +48,36 @@ final class HostProcess implements AutoCloseable {
   private static final String PRIVATE_DIRECTORY = "/run";
 
   private final Map<String, ServiceEntry> catalog;
+  private final BuildFingerprints builds;
+  private final Map<String, Long> startFingerprints;
+  private final long startSchemaHash;
+
+  /** The services whose files the host may have opened. */
+  private final Set<String> usedServices = new HashSet<>();
+
+  /** For each path that a process was started from, the file that it then led to. */
+  private final Map<String, Optional<Path>> realPaths = new HashMap<>();
+
   private final Instant startTime = Instant.now();
   private final @Nullable Path temporaryDirectory;
   private final @Nullable ArchiveCache archives;
   private final Process process;
   private final JsonPipe pipe;
   private volatile Set<String> warmServices = Set.of();
-  private Set<String> buildPaths = Set.of();
+
   private Map<String, ClassArchive> sentArchives = Map.of();
   private int storeCount;
 
   /** Returns once the host has sent an empty reply to its settings. */
   HostProcess(
-      SandboxOptions options, Map<String, ServiceEntry> catalog, @Nullable ArchiveCache archives)
+      SandboxOptions options,
+      Map<String, ServiceEntry> catalog,
+      @Nullable ArchiveCache archives,
+      BuildFingerprints builds)
       throws IOException {
+    this.builds = builds;
+    startFingerprints = builds.computeFingerprints(catalog);
+    startSchemaHash = builds.hashSchemas(catalog.values());
     this.archives = archives;
     this.catalog = catalog;
     boolean isolated = options.isolation() != Isolation.NONE;
@@ -114,7 +134,8 @@ final class HostProcess implements AutoCloseable {
     }
     HostReply reply = (HostReply) message;
     warmServices = reply.warmServices();
-    buildPaths = reply.buildPaths();
+    usedServices.addAll(warmServices);
+    reply.buildPaths().forEach(path -> realPaths.computeIfAbsent(path, HostProcess::findRealPath));
     storeCount = reply.storeCount();
     return reply;
   }
@@ -130,12 +151,28 @@ final class HostProcess implements AutoCloseable {
 
   /**
    * Whether the host runs the current builds of {@code currentCatalog}. Both its warm processes and
-   * its overlay mounts keep a replaced file's old content.
+   * its overlay mounts keep a replaced file's old content. The next request needs {@code services}.
    */
-  boolean isCurrent(Map<String, ServiceEntry> currentCatalog) {
+  boolean isCurrent(Map<String, ServiceEntry> currentCatalog, Collection<String> services) {
+    addUsedServices(services);
+    Map<String, ServiceEntry> used = new HashMap<>(currentCatalog);
+    used.keySet().retainAll(usedServices);
+    Map<String, Long> expected = new HashMap<>(startFingerprints);
+    expected.keySet().retainAll(usedServices);
     return process.isAlive()
         && catalog.equals(currentCatalog)
-        && buildPaths.stream().map(Path::of).noneMatch(this::hasChangedSinceStart);
+        && builds.computeFingerprints(used).equals(expected)
+        && builds.hashSchemas(catalog.values()) == startSchemaHash
+        // A launch script hides its class path from the fingerprint.
+        && realPaths.entrySet().stream()
+            .allMatch(
+                path ->
+                    findRealPath(path.getKey()).equals(path.getValue())
+                        && !hasChangedSinceStart(Path.of(path.getKey())));
+  }
+
+  void addUsedServices(Collection<String> services) {
+    usedServices.addAll(services);
   }
 
   @Override
@@ -143,6 +180,14 @@ final class HostProcess implements AutoCloseable {
     ProcessTrees.killTree(process);
     if (temporaryDirectory != null) {
       Directories.deleteTree(temporaryDirectory);
+    }
+  }
+
+  private static Optional<Path> findRealPath(String path) {
+    try {
+      return Optional.of(Path.of(path).toRealPath());
+    } catch (IOException absent) {
+      return Optional.empty();
     }
   }
 

@@ -2,7 +2,9 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
@@ -13,8 +15,10 @@ import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +38,7 @@ public final class Sandbox implements AutoCloseable {
 
   private final SandboxOptions options;
   private final @Nullable ArchiveCache archives;
+  private final BuildFingerprints builds;
   private volatile @Nullable HostProcess host;
   private boolean closed;
 
@@ -43,6 +48,11 @@ public final class Sandbox implements AutoCloseable {
 
   /** The caller closes {@code archives}. */
   public Sandbox(SandboxOptions options, @Nullable ArchiveCache archives) {
+    this(options, archives, new BuildFingerprints());
+  }
+
+  Sandbox(SandboxOptions options, @Nullable ArchiveCache archives, BuildFingerprints builds) {
+    this.builds = builds;
     this.archives = archives;
     this.options = options;
   }
@@ -68,9 +78,16 @@ public final class Sandbox implements AutoCloseable {
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
   public Verdict rerunBundle(Bundle bundle, Configuration configuration) {
     return requestVerdict(
-        new HostRequest.RerunBundle(bundle, configuration.declarations()),
+        new HostRequest.RerunBundle(
+            bundle, configuration.declarations().withFallback(getDeclarations(bundle))),
         configuration,
         ReaderExamples.toSource(bundle.proof().readerExamples()));
+  }
+
+  /** A rerun without the declaration that names the harm would not see that harm. */
+  private static Declarations getDeclarations(Bundle bundle) {
+    Certificate certificate = bundle.proof().certificate();
+    return certificate == null ? Declarations.NONE : certificate.declarations();
   }
 
   /** Starts {@code service} and reports whether it became ready. */
@@ -87,7 +104,7 @@ public final class Sandbox implements AutoCloseable {
   /** Starts the host unless a job has. Any thread may call this. */
   synchronized void prepareHost(Configuration configuration) {
     if (host == null && !closed) {
-      ensureHost(configuration);
+      ensureHost(configuration, Set.of());
     }
   }
 
@@ -115,7 +132,7 @@ public final class Sandbox implements AutoCloseable {
 
   private HostReply sendRequest(
       HostRequest request, Configuration configuration, ReaderSource readers) {
-    HostProcess current = ensureHost(configuration);
+    HostProcess current = ensureHost(configuration, request.listServices());
     long timeoutNanos = options.jobTimeout().toNanos();
     long startNanos = System.nanoTime();
     Future<?> killTask =
@@ -135,7 +152,8 @@ public final class Sandbox implements AutoCloseable {
     }
   }
 
-  private synchronized HostProcess ensureHost(Configuration configuration) {
+  private synchronized HostProcess ensureHost(
+      Configuration configuration, Collection<String> services) {
     if (closed) {
       throw new SandboxException("the sandbox is closed", "repeat the replay");
     }
@@ -149,7 +167,7 @@ public final class Sandbox implements AutoCloseable {
     }
     HostProcess current = host;
     if (current != null
-        && current.isCurrent(configuration.services())
+        && current.isCurrent(configuration.services(), services)
         && !current.hasTooManyStores()) {
       return current;
     }
@@ -158,7 +176,8 @@ public final class Sandbox implements AutoCloseable {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        current = new HostProcess(options, configuration.services(), archives);
+        current = new HostProcess(options, configuration.services(), archives, builds);
+        current.addUsedServices(services);
         host = current;
         return current;
       } catch (IOException e) {

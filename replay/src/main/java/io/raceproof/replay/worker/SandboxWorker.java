@@ -6,17 +6,22 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
@@ -56,6 +61,7 @@ public final class SandboxWorker implements AutoCloseable {
   private final LongSupplier settingsFingerprint;
   private final Isolation isolation;
   private final ArchiveCache archives;
+  private final BuildFingerprints builds = new BuildFingerprints();
   private final List<Sandbox> slots;
 
   /** Most recently used first. Only the dispatcher removes elements. */
@@ -91,7 +97,9 @@ public final class SandboxWorker implements AutoCloseable {
     archives =
         new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
     slots =
-        Stream.generate(() -> new Sandbox(options, archives)).limit(options.slotCount()).toList();
+        Stream.generate(() -> new Sandbox(options, archives, builds))
+            .limit(options.slotCount())
+            .toList();
     idleSlots = new LinkedBlockingDeque<>(slots);
   }
 
@@ -173,6 +181,7 @@ public final class SandboxWorker implements AutoCloseable {
     try {
       long settings = settingsFingerprint.getAsLong();
       CollectorReaders readers = new CollectorReaders(collectors, threads);
+      Map<String, Long> fingerprints = computeFingerprints(job, candidate);
       Verdict verdict =
           job.bundle() == null
               ? new CandidateProver(
@@ -187,6 +196,10 @@ public final class SandboxWorker implements AutoCloseable {
                               readers))
                   .proveCandidate(candidate)
               : slot.rerunBundle(job.bundle(), configuration.get());
+      if (job.bundle() != null && !computeFingerprints(job, candidate).equals(fingerprints)) {
+        LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
+        return;
+      }
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
           queue.completeJob(
@@ -194,7 +207,10 @@ public final class SandboxWorker implements AutoCloseable {
               job.jobId(),
               verdict,
               new ReplayInputs(
-                  settings, candidate.getBuildDigests(), readers.getConsultedReaders()));
+                  settings,
+                  candidate.getBuildDigests(),
+                  readers.getConsultedReaders(),
+                  fingerprints));
           completedJobCount.incrementAndGet();
           if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
             provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));
@@ -211,6 +227,16 @@ public final class SandboxWorker implements AutoCloseable {
       leasedJobIds.remove(job.jobId());
       idleSlots.addFirst(slot);
     }
+  }
+
+  private Map<String, Long> computeFingerprints(ReplayJob job, Candidate candidate) {
+    Set<String> services = new HashSet<>(candidate.getBuildDigests().keySet());
+    if (job.bundle() != null) {
+      services.addAll(job.bundle().proof().listServices());
+    }
+    Map<String, ServiceEntry> entries = new HashMap<>(configuration.get().services());
+    entries.keySet().retainAll(services);
+    return builds.computeFingerprints(entries);
   }
 
   private void renewLeases() throws InterruptedException {

@@ -2,6 +2,7 @@ package io.raceproof.server.config;
 
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;

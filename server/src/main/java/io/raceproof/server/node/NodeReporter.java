@@ -4,7 +4,7 @@ import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.replay.worker.SandboxOptions;
-import io.raceproof.server.config.BuildFingerprints;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.server.config.ConfigurationSource;
 import java.io.IOException;
 import java.time.Duration;

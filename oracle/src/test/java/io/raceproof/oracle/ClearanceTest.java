@@ -1,0 +1,54 @@
+package io.raceproof.oracle;
+
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Locale;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.List;
+import java.util.Set;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import java.util.HashSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ClearanceTest {
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("io.raceproof.oracle.ClearanceScenarios#streamRaces")
+  void doesNotClearARace(ModelScenario scenario) {
+    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(judgment -> !isCleared(judgment));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("io.raceproof.oracle.ClearanceScenarios#streamCorrect")
+  void clearsCorrectCode(ModelScenario scenario) {
+    assertThat(scenario.judgeAllInterleavings(true)).allMatch(ClearanceTest::isCleared);
+  }
+
+  /** Each of these races asks for a declaration of the key that its remedy names. */
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("io.raceproof.oracle.ClearanceScenarios#streamRaces")
+  void printedDeclarationDecidesTheRace(ModelScenario scenario) {
+    Pattern declaration = Pattern.compile("keys: \"(.*)\", kind: (\\w+)");
+    Set<String> applied = new HashSet<>();
+    for (Judgment judgment : scenario.judgeAllInterleavings(false)) {
+      if (judgment instanceof Judgment.Undecided question && applied.add(question.remedy())) {
+        Matcher line = declaration.matcher(question.remedy());
+        if (line.find()) {
+          ResourceDeclaration.Kind kind = ResourceDeclaration.Kind.valueOf(line.group(2).toUpperCase(Locale.ROOT));
+          List<Judgment> judgments = scenario.withResource(line.group(1), kind).judgeAllInterleavings(false);
+          if (kind == ResourceDeclaration.Kind.BUSINESS) {
+            assertThat(judgments).anyMatch(Judgment.Harmful.class::isInstance);
+          } else {
+            assertThat(judgments).allMatch(ClearanceTest::isCleared);
+          }
+        } else {
+          assertThat(question.remedy()).startsWith("wait for");
+        }
+      }
+    }
+  }
+
+  private static boolean isCleared(Judgment judgment) {
+    return judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign;
+  }
+}

@@ -1,0 +1,137 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.ScheduleSearch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only source of an exploration's {@code refuted} and {@code benign} verdicts, on which {@code
+ * fixed} rests too. Each needs all of this evidence, and is otherwise {@code inconclusive}:
+ *
+ * <ul>
+ *   <li>No run and no judgment left a doubt, and no bound ended the search.
+ *   <li>The processes still do at the end what they did at the start.
+ *   <li>Each actor succeeded, wrote the contested key and caused its effects, as in production.
+ *   <li>If production showed an anomaly, one run has all that work together.
+ * </ul>
+ *
+ * <p>Not thread-safe.
+ */
+final class Clearance {
+  private final RunContext context;
+  private final Runner runner;
+  private final ReferenceRuns references;
+  private final Exploration.Options options;
+  private final PathCoverage coverage;
+  private final List<Run> runs = new ArrayList<>();
+  private Verdict.@Nullable Inconclusive firstDoubt;
+  private Verdict.@Nullable Benign benign;
+  private @Nullable String foreignKey;
+
+  Clearance(
+      RunContext context, Runner runner, ReferenceRuns references, Exploration.Options options) {
+    this.context = context;
+    this.runner = runner;
+    this.references = references;
+    this.options = options;
+    coverage = new PathCoverage(context.plan(), options.goal().rerunProof());
+  }
+
+  void addRun(Run run) {
+    runs.add(run);
+  }
+
+  void addDoubt(Verdict.Inconclusive doubt) {
+    firstDoubt = firstDoubt == null ? doubt : firstDoubt;
+  }
+
+  Optional<Verdict.Inconclusive> findDoubt() {
+    return Optional.ofNullable(firstDoubt);
+  }
+
+  void addBenignRun(String reason) {
+    benign = new Verdict.Benign(reason);
+  }
+
+  /** Notes a harm whose conflict on {@code key} has a witness of its own. */
+  void addForeignHarm(String key) {
+    foreignKey = foreignKey == null ? key : foreignKey;
+  }
+
+  /**
+   * Returns the verdict of a search that proved no harm in {@code scheduleCount} schedules. Throws
+   * {@link StateLeakException} if the memory of warm processes may have hidden one.
+   */
+  Verdict decideVerdict(int scheduleCount) throws IOException {
+    checkWorkRepeats();
+    if (firstDoubt != null) {
+      return firstDoubt;
+    }
+    Optional<Verdict.Inconclusive> gap = findCoverageGap();
+    if (gap.isPresent()) {
+      checkFreshProcesses();
+      return gap.get();
+    }
+    if (benign != null) {
+      return benign;
+    }
+    return new Verdict.Refuted(
+        foreignKey == null
+            ? "No schedule did harm (" + scheduleCount + " tried)"
+            : "The only harm comes from the conflict on "
+                + foreignKey
+                + ", which is another finding");
+  }
+
+  /** A process that has remembered a refusal gives it in every later run, and these then agree. */
+  private void checkWorkRepeats() throws IOException {
+    Optional<List<Integer>> order = references.listFullOrders(context.plan()).stream().findFirst();
+    if (options.reuse() == ProcessReuse.WARM
+        && order.isPresent()
+        && coverage.omitsWork(
+            runner.execute(Schedule.ofReference(order.get())).run(),
+            references.getResult(order.get()).run())) {
+      throw new StateLeakException();
+    }
+  }
+
+  private Optional<Verdict.Inconclusive> findCoverageGap() throws IOException {
+    List<Run> evidence = new ArrayList<>(runs);
+    if (options.recordedBuild() && coverage.findUnrepeatedWork(runs).isPresent()) {
+      // A third request may have supplied the work, so that an actor has none on the common seed.
+      for (int actor : context.plan().listActors()) {
+        evidence.add(
+            runner.execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor))).run());
+      }
+    }
+    return coverage
+        .findUnrepeatedWork(evidence)
+        .or(
+            () ->
+                options.goal().explainsAnomaly()
+                    ? coverage.findUnexplainedAnomaly(runs)
+                    : Optional.empty());
+  }
+
+  /** An earlier job may have left the memory that stops an actor. */
+  private void checkFreshProcesses() throws IOException {
+    if (options.reuse() == ProcessReuse.WARM) {
+      context.testbed().restartProcesses();
+      Run cold =
+          runner
+              .execute(
+                  ScheduleSearch.estimateProductionSchedule(context.plan(), context.counterparts()))
+              .run();
+      if (runs.stream().allMatch(warm -> coverage.omitsWork(warm, cold))) {
+        throw new StateLeakException();
+      }
+    }
+  }
+}

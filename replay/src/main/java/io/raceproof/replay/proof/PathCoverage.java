@@ -1,0 +1,187 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.ActorSet;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.stores.api.StoreDrivers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the recorded work that a plan's runs have not repeated. Code that did not run has not been
+ * shown to be harmless.
+ *
+ * @param rerunProof the proof that the runs repeat on another build; null on the recorded build
+ */
+record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
+  static final String SETTINGS_REMEDY =
+      "give the services in the catalog the settings and credentials that they need";
+  private static final String RERUN_REMEDY =
+      SETTINGS_REMEDY + "; if the build no longer has this request or key, delete the report";
+
+  /** Something that an actor did in production, and the test for a step that repeats it. */
+  private record Work(String description, Predicate<RunStep> repetition) {
+    boolean isRepeatedIn(Run run) {
+      return run.steps().stream().anyMatch(repetition);
+    }
+  }
+
+  /** Finds work of an actor that none of {@code runs} has. */
+  Optional<Verdict.Inconclusive> findUnrepeatedWork(List<Run> runs) {
+    List<Event> entries = runs.stream().flatMap(Run::streamEvents).toList();
+    return RejectedRequests.findDoubt(plan.actors().listEntries(), entries)
+        .or(
+            () ->
+                listWork().stream()
+                    .filter(work -> runs.stream().noneMatch(work::isRepeatedIn))
+                    .findFirst()
+                    .map(
+                        work ->
+                            new Verdict.Inconclusive(
+                                "In the sandbox, " + work.description + " in no run",
+                                rerunProof == null ? SETTINGS_REMEDY : RERUN_REMEDY)));
+  }
+
+  /**
+   * Finds an anomaly whose actors both completed their work in production, but in none of {@code
+   * runs} together. Whatever refuses one of them in the sandbox did not do so there.
+   */
+  Optional<Verdict.Inconclusive> findUnexplainedAnomaly(List<Run> runs) {
+    List<Work> work = listWork();
+    return hasInterveningWriter()
+            || runs.stream().anyMatch(run -> work.stream().allMatch(each -> each.isRepeatedIn(run)))
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict.Inconclusive(
+                "In production both requests completed their work on "
+                    + plan.contested().key()
+                    + ", but in the sandbox one of them always stops earlier",
+                "check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run"));
+  }
+
+  /** Whether {@code repetition} lacks recorded work that {@code original} has. */
+  boolean omitsWork(Run repetition, Run original) {
+    return listWork().stream()
+        .anyMatch(work -> work.isRepeatedIn(original) && !work.isRepeatedIn(repetition));
+  }
+
+  private List<Work> listWork() {
+    List<Work> work = new ArrayList<>();
+    for (int actor : plan.listActors()) {
+      // Another build may divide a request into other branches.
+      Predicate<RunStep> own =
+          step ->
+              step.actorIndex() == actor
+                  || (rerunProof != null && plan.actors() instanceof ActorSet.Branches);
+      List<Event> recorded =
+          plan.eventsByActor().get(actor).stream().filter(plan.liveSet()::contains).toList();
+      recorded.stream()
+          .filter(event -> writesGuardedKey(event) && isSerialWork(event, this::writesGuardedKey))
+          .findFirst()
+          .ifPresent(
+              write ->
+                  work.add(
+                      new Work(
+                          describeSite(write)
+                              + " makes its recorded write to "
+                              + streamGuardedWrites(write).findFirst().orElseThrow().key(),
+                          own.and(step -> writesGuardedKey(step.event())))));
+      for (Event call : recorded) {
+        Predicate<Event> sameTarget =
+            event ->
+                isEffect(event) && event.operation().target().equals(call.operation().target());
+        if (isEffect(call) && isSerialWork(call, sameTarget)) {
+          work.add(
+              new Work(
+                  describeSite(call) + " makes its recorded call to " + call.operation().target(),
+                  own.and(step -> sameTarget.test(step.event()))));
+        }
+      }
+    }
+    return work;
+  }
+
+  /** A fix removes the work that only the race caused, which no reference of the proof has. */
+  private boolean isSerialWork(Event recorded, Predicate<Event> repetition) {
+    Certificate certificate = rerunProof == null ? null : rerunProof.certificate();
+    return certificate == null
+        || certificate.references().stream()
+            .flatMap(Run::streamEvents)
+            .anyMatch(
+                event ->
+                    event.position().traceId() == recorded.position().traceId()
+                        && repetition.test(event));
+  }
+
+  private boolean isEffect(Event event) {
+    return event.kind() == EventKind.CALL
+        && Events.findDependencyKind(event, plan.declarations()) == Dependency.Kind.EFFECT;
+  }
+
+  private boolean writesGuardedKey(Event event) {
+    return streamGuardedWrites(event).findAny().isPresent();
+  }
+
+  /** A fix may replace the contested key, if it still writes another key of the harm. */
+  private Stream<Resource> streamGuardedWrites(Event event) {
+    List<String> harmedKeys = rerunProof == null ? List.of() : rerunProof.diagnosis().resources();
+    return event.accesses().stream()
+        .filter(access -> access.type().isWrite())
+        .map(access -> access.resource().withoutField())
+        .filter(
+            key ->
+                plan.isContested(key.key())
+                    || harmedKeys.stream()
+                        .anyMatch(
+                            harmed ->
+                                StoreDrivers.getPattern(new Resource(key.store(), harmed, ""))
+                                    .equals(StoreDrivers.getPattern(key))));
+  }
+
+  /** A write by a third request between those of the actors may have admitted the later one. */
+  private boolean hasInterveningWriter() {
+    Set<Event> actorEvents =
+        plan.eventsByActor().stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<Boolean, List<Position>> writesByOwnership =
+        plan.recording()
+            .streamEvents()
+            .filter(
+                event ->
+                    event.accesses().stream()
+                        .anyMatch(
+                            access ->
+                                access.type().isWrite()
+                                    && access.resource().overlaps(plan.contested())))
+            .collect(
+                Collectors.partitioningBy(
+                    actorEvents::contains,
+                    Collectors.mapping(Event::position, Collectors.toList())));
+    List<Position> own = writesByOwnership.getOrDefault(true, List.of());
+    return writesByOwnership.getOrDefault(false, List.of()).stream()
+        .anyMatch(
+            third ->
+                own.stream().anyMatch(write -> write.startMicros() < third.endMicros())
+                    && own.stream().anyMatch(write -> third.startMicros() < write.endMicros()));
+  }
+
+  private static String describeSite(Event event) {
+    return event.origin().service() + " " + event.site().endpoint();
+  }
+}
