@@ -1,12 +1,10 @@
 package io.raceproof.oracle;
 
-import java.math.BigDecimal;
-import io.raceproof.oracle.consequence.Repair;
-import java.util.stream.Stream;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Context;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.consequence.Repair;
 import io.raceproof.oracle.harm.DoubleWins;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
@@ -16,6 +14,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Resource;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Removes the differences of one suspect run that have no lasting consequence, and remembers why.
@@ -48,13 +48,11 @@ final class BenignDifferences {
   void removeHarmlessDifferences(Comparison comparison) {
     Healing healing = new Healing(comparison);
     Set<Cell> expiring = selectExpiring(comparison);
-Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
+    Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
     conditions.put(
         "%s is declared as bookkeeping",
         cell -> context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING));
-    conditions.put(
-        "%s expires within max_staleness",
-        cell -> expiring.contains(cell));
+    conditions.put("%s expires within max_staleness", cell -> expiring.contains(cell));
     conditions.put(
         "The consumers of %s tolerate its different messages",
         cell -> !context.isBusiness(cell) && healing.isHandledMessage(cell));
@@ -71,18 +69,29 @@ Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
   private Set<Cell> selectExpiring(Comparison comparison) {
     Healing healing = new Healing(comparison);
     Set<Cell> expiring = new HashSet<>();
-    for (Cell cell : Stream.concat(comparison.listDifferences().stream(), comparison.listReferences().stream().flatMap(run -> comparison.listLeftovers(run).stream())).toList()) {
+    for (Cell cell :
+        Stream.concat(
+                comparison.listDifferences().stream(),
+                comparison.listReferences().stream()
+                    .flatMap(run -> comparison.listLeftovers(run).stream()))
+            .toList()) {
       if (context.isBusiness(cell) || !healing.expiresInTime(cell)) {
         continue;
       }
-      boolean carried = !comparison.matchesReference()
-          && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
-          && healing.isCarriedForward(cell);
+      boolean carried =
+          !comparison.matchesReference()
+              && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+              && healing.isCarriedForward(cell);
       if (carried && healing.reachesEffect(cell)) {
         continue;
       }
       expiring.add(cell);
-      if (carried && comparison.getSuspect().listDifferences(comparison.findNearestReference()).contains(cell) && !countsRequests(comparison, cell)) {
+      if (carried
+          && comparison
+              .getSuspect()
+              .listDifferences(comparison.findNearestReference())
+              .contains(cell)
+          && !countsRequests(comparison, cell)) {
         addDoubt(comparison, cell, "each write restarts its time to live, so that may last");
       }
     }
@@ -91,15 +100,25 @@ Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
 
   /** Whether each request adds one, so that the key holds nothing of any request's content. */
   private static boolean countsRequests(Comparison comparison, Cell cell) {
-    return cell.element() == null && comparison.streamActors().allMatch(
-        actor -> comparison.getSoloRun(actor).findNumber(cell)
-            .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
-            .filter(step -> step.abs().compareTo(BigDecimal.ONE) == 0).isPresent());
+    return cell.element() == null
+        && comparison
+            .streamActors()
+            .allMatch(
+                actor ->
+                    comparison
+                        .getSoloRun(actor)
+                        .findNumber(cell)
+                        .flatMap(
+                            after -> comparison.getSeed().findNumber(cell).map(after::subtract))
+                        .filter(step -> step.abs().compareTo(BigDecimal.ONE) == 0)
+                        .isPresent());
   }
 
   private void addDoubt(Comparison comparison, Cell cell, String objection) {
-    doubts.add(new Judgment.Undecided(
-        Phrases.describeEnding(comparison, List.of(cell)) + ", and " + objection, Remedies.declareCell(comparison, cell)));
+    doubts.add(
+        new Judgment.Undecided(
+            Phrases.describeEnding(comparison, List.of(cell)) + ", and " + objection,
+            Remedies.declareCell(comparison, cell)));
   }
 
   /** Repeats {@code search} until it finds a violation that nothing repairs. */
@@ -124,7 +143,10 @@ Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
       if (repair.isPresent()) {
         reasons.add(repair.get().description());
         if (repair.get().objection() != null) {
-          addDoubt(comparison, cell, "although " + repair.get().description() + ", " + repair.get().objection());
+          addDoubt(
+              comparison,
+              cell,
+              "although " + repair.get().description() + ", " + repair.get().objection());
         }
         return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
       }
@@ -139,7 +161,7 @@ Map<String, Predicate<Cell>> conditions = new LinkedHashMap<>();
       return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
     }
     Observation nearest = comparison.findNearestReference();
-List<Cell> cells = comparison.listDifferences(nearest);
+    List<Cell> cells = comparison.listDifferences(nearest);
     List<Cell> open =
         cells.stream().filter(cell -> !new WorkCounts(comparison).countsWork(cell)).toList();
     if (!open.isEmpty() && removeRepairedKey(comparison, open)) {
@@ -161,13 +183,16 @@ List<Cell> cells = comparison.listDifferences(nearest);
         .noneMatch(reference -> comparison.listLeftovers(reference).isEmpty())) {
       Cell cell = comparison.listLeftovers(nearest).get(0);
       return new Judgment.Undecided(
-          "A request that takes another path than alone leaves its change to " + Phrases.describeCell(cell) + ", and no experiment shows whether that matters",
+          "A request that takes another path than alone leaves its change to "
+              + Phrases.describeCell(cell)
+              + ", and no experiment shows whether that matters",
           Remedies.declareCell(comparison, cell));
     }
     if (!doubts.isEmpty()) {
       return doubts.get(0);
     }
-    if (reasons.isEmpty() && wins.isAnswered()
+    if (reasons.isEmpty()
+        && wins.isAnswered()
         && wins.areCompeting()
         && wins.refusals().size() == comparison.listFullRuns().size()) {
       return new Judgment.Undecided(

@@ -1,24 +1,24 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.outcome.Tokens;
-import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.StepAccess;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.raceproof.oracle.experiment.Subject;
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import io.raceproof.protocol.config.ResourceDeclaration;
-import java.util.Optional;
-import java.util.List;
-import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.AccessType;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what sets a suspect run apart from every serial order, although no cell shows it. Cells
@@ -29,7 +29,11 @@ import java.util.stream.Stream;
  */
 record HiddenDifferences(Comparison raw) {
   Optional<Judgment> findDoubt() {
-    return findUnsettledCall().or(this::findSharedAnswer).or(this::findLostReordering).or(this::findDivergedCopy).or(this::findSecondGrant);
+    return findUnsettledCall()
+        .or(this::findSharedAnswer)
+        .or(this::findLostReordering)
+        .or(this::findDivergedCopy)
+        .or(this::findSecondGrant);
   }
 
   /** A third party may have accepted a call that it did not answer with a success. */
@@ -38,12 +42,20 @@ record HiddenDifferences(Comparison raw) {
     long count = OutsideCall.countUnrefused(calls);
     List<OutsideCall> accepted = OutsideCall.selectAccepted(calls);
     return calls.stream()
-        .filter(call -> count > accepted.size() && OutsideCall.countUnrefused(List.of(call)) > OutsideCall.selectAccepted(List.of(call)).size()
-            && raw.streamFullRuns().allMatch(serial -> OutsideCall.countUnrefused(serial.getCalls()) < count))
+        .filter(
+            call ->
+                count > accepted.size()
+                    && OutsideCall.countUnrefused(List.of(call))
+                        > OutsideCall.selectAccepted(List.of(call)).size()
+                    && raw.streamFullRuns()
+                        .allMatch(serial -> OutsideCall.countUnrefused(serial.getCalls()) < count))
         .findFirst()
-        .map(call -> new Judgment.Undecided(
-            call.getAddress() + " is sent more often than in any serial order, and no reply shows whether it was accepted",
-            "wait for an occurrence in which the third party answers with a success or a refusal"));
+        .map(
+            call ->
+                new Judgment.Undecided(
+                    call.getAddress()
+                        + " is sent more often than in any serial order, and no reply shows whether it was accepted",
+                    "wait for an occurrence in which the third party answers with a success or a refusal"));
   }
 
   /** Two requests that write are given one value, as when a number is read and then advanced. */
@@ -51,15 +63,40 @@ record HiddenDifferences(Comparison raw) {
     Observation suspect = raw.getSuspect();
     for (List<Integer> pair : listPairs()) {
       for (String name : suspect.getBehavior(pair.get(0)).answer().keySet()) {
-        Predicate<Observation> equal = run -> Objects.equals(getAnswer(run, pair.get(0), name), getAnswer(run, pair.get(1), name));
+        Predicate<Observation> equal =
+            run ->
+                Objects.equals(
+                    getAnswer(run, pair.get(0), name), getAnswer(run, pair.get(1), name));
         if (equal.test(suspect)
             && raw.streamFullRuns().noneMatch(equal)
             && pair.stream().noneMatch(raw::isReadOnly)
-            && raw.streamFullRuns().allMatch(serial -> pair.stream().allMatch(actor -> serial.getBehavior(actor).actions().equals(suspect.getBehavior(actor).actions())))
-            && pair.stream().anyMatch(actor -> Objects.equals(getAnswer(raw.getSoloRun(actor), actor, name), getAnswer(suspect, actor, name)) || rereadsCounter(actor))
+            && raw.streamFullRuns()
+                .allMatch(
+                    serial ->
+                        pair.stream()
+                            .allMatch(
+                                actor ->
+                                    serial
+                                        .getBehavior(actor)
+                                        .actions()
+                                        .equals(suspect.getBehavior(actor).actions())))
+            && pair.stream()
+                .anyMatch(
+                    actor ->
+                        Objects.equals(
+                                getAnswer(raw.getSoloRun(actor), actor, name),
+                                getAnswer(suspect, actor, name))
+                            || rereadsCounter(actor))
             && pair.stream().anyMatch(raw.getGraph()::hasStaleRead)) {
-          return streamSharedCells().findFirst().map(cell -> judgeCell(cell,
-              "Two clients are both given " + getAnswer(suspect, pair.get(0), name) + ", which no serial order gives twice"));
+          return streamSharedCells()
+              .findFirst()
+              .map(
+                  cell ->
+                      judgeCell(
+                          cell,
+                          "Two clients are both given "
+                              + getAnswer(suspect, pair.get(0), name)
+                              + ", which no serial order gives twice"));
         }
       }
     }
@@ -69,36 +106,75 @@ record HiddenDifferences(Comparison raw) {
   /** Any other answer that shows both actors' work only reports the current state. */
   private boolean rereadsCounter(int actor) {
     Observation suspect = raw.getSuspect();
-    return suspect.streamAccesses(actor)
+    return suspect
+        .streamAccesses(actor)
         .filter(draw -> draw.access().isUnitIncrement())
-        .anyMatch(draw -> suspect.streamAccesses(actor).anyMatch(read -> read.getType() == AccessType.READ && read.index() > draw.index() && read.overlaps(draw)));
+        .anyMatch(
+            draw ->
+                suspect
+                    .streamAccesses(actor)
+                    .anyMatch(
+                        read ->
+                            read.getType() == AccessType.READ
+                                && read.index() > draw.index()
+                                && read.overlaps(draw)));
   }
 
-  /** A document ends as one actor alone leaves it, and only the order of its elements shows that. */
+  /**
+   * A document ends as one actor alone leaves it, and only the order of its elements shows that.
+   */
   private Optional<Judgment> findLostReordering() {
     return streamSharedCells()
-        .filter(cell -> cell.element() != null
-            && raw.getSuspect().streamWrites(cell).allMatch(write -> write.getType() == AccessType.WRITE)
-            && raw.streamFullRuns().noneMatch(serial -> hasSameContent(serial, cell))
-            && raw.streamFullRuns().anyMatch(serial -> serial.listDifferences(raw.getSuspect()).stream().noneMatch(other -> other.getKey().equals(cell.getKey())))
-            && raw.streamActors().map(raw::getSoloRun).anyMatch(alone -> hasSameContent(alone, cell)))
+        .filter(
+            cell ->
+                cell.element() != null
+                    && raw.getSuspect()
+                        .streamWrites(cell)
+                        .allMatch(write -> write.getType() == AccessType.WRITE)
+                    && raw.streamFullRuns().noneMatch(serial -> hasSameContent(serial, cell))
+                    && raw.streamFullRuns()
+                        .anyMatch(
+                            serial ->
+                                serial.listDifferences(raw.getSuspect()).stream()
+                                    .noneMatch(other -> other.getKey().equals(cell.getKey())))
+                    && raw.streamActors()
+                        .map(raw::getSoloRun)
+                        .anyMatch(alone -> hasSameContent(alone, cell)))
         .findFirst()
-        .map(cell -> judgeCell(cell, "The elements of " + cell.getKey().key() + " end in the order that one request alone leaves, and that no serial order does"));
+        .map(
+            cell ->
+                judgeCell(
+                    cell,
+                    "The elements of "
+                        + cell.getKey().key()
+                        + " end in the order that one request alone leaves, and that no serial order does"));
   }
 
   /** Two keys hold one generated value after every serial order, and two after the suspect run. */
   private Optional<Judgment> findDivergedCopy() {
     Observation suspect = raw.getSuspect();
-    List<Cell> cells = streamSharedCells()
-        .filter(cell -> cell.element() == null && raw.streamFullRuns().anyMatch(serial -> !serial.agreesOn(cell, suspect)))
-        .toList();
+    List<Cell> cells =
+        streamSharedCells()
+            .filter(
+                cell ->
+                    cell.element() == null
+                        && raw.streamFullRuns().anyMatch(serial -> !serial.agreesOn(cell, suspect)))
+            .toList();
     for (Cell cell : cells) {
       for (Cell copy : cells) {
-        Predicate<Observation> equal = run -> Objects.equals(run.getValue(cell), run.getValue(copy));
-        if (!equal.test(suspect) && raw.streamFullRuns().allMatch(equal) && isGeneratedId(cell)
+        Predicate<Observation> equal =
+            run -> Objects.equals(run.getValue(cell), run.getValue(copy));
+        if (!equal.test(suspect)
+            && raw.streamFullRuns().allMatch(equal)
+            && isGeneratedId(cell)
             && Stream.of(cell, copy).noneMatch(new Healing(raw)::expiresInTime)) {
-          return Optional.of(judgeCell(isBookkeeping(copy) ? copy : cell,
-              Phrases.describeCell(cell) + " and " + Phrases.describeCell(copy) + " end with different generated values, but are equal after every serial order"));
+          return Optional.of(
+              judgeCell(
+                  isBookkeeping(copy) ? copy : cell,
+                  Phrases.describeCell(cell)
+                      + " and "
+                      + Phrases.describeCell(copy)
+                      + " end with different generated values, but are equal after every serial order"));
         }
       }
     }
@@ -108,20 +184,40 @@ record HiddenDifferences(Comparison raw) {
   /** Each winner of a check is given a generated value of its own, and the store keeps one. */
   private Optional<Judgment> findSecondGrant() {
     return streamSharedCells()
-        .filter(cell -> cell.element() == null
-            && raw.streamActors().allMatch(actor -> raw.getSuspect().getBehavior(actor).answer().containsValue(raw.getSoloRun(actor).getValue(cell)))
-            && !raw.getSoloRun(0).agreesOn(cell, raw.getSoloRun(1))
-            && raw.streamFullRuns().allMatch(serial -> !raw.streamActors().allMatch(actor -> serial.isWrittenBy(cell, actor)))
-            && !new Healing(raw).expiresInTime(cell)
-            && isGeneratedId(cell))
+        .filter(
+            cell ->
+                cell.element() == null
+                    && raw.streamActors()
+                        .allMatch(
+                            actor ->
+                                raw.getSuspect()
+                                    .getBehavior(actor)
+                                    .answer()
+                                    .containsValue(raw.getSoloRun(actor).getValue(cell)))
+                    && !raw.getSoloRun(0).agreesOn(cell, raw.getSoloRun(1))
+                    && raw.streamFullRuns()
+                        .allMatch(
+                            serial ->
+                                !raw.streamActors()
+                                    .allMatch(actor -> serial.isWrittenBy(cell, actor)))
+                    && !new Healing(raw).expiresInTime(cell)
+                    && isGeneratedId(cell))
         .findFirst()
-        .map(cell -> judgeCell(cell, "Each client is given a generated value of its own for " + Phrases.describeCell(cell) + ", which a serial order creates once"));
+        .map(
+            cell ->
+                judgeCell(
+                    cell,
+                    "Each client is given a generated value of its own for "
+                        + Phrases.describeCell(cell)
+                        + ", which a serial order creates once"));
   }
 
   private Judgment judgeCell(Cell cell, String difference) {
     return isBookkeeping(cell)
         ? new Judgment.Benign(cell.getKey().key() + " is declared as bookkeeping")
-        : new Judgment.Undecided(difference + ", and no experiment shows whether that matters", Remedies.declareHarmless(raw, cell));
+        : new Judgment.Undecided(
+            difference + ", and no experiment shows whether that matters",
+            Remedies.declareHarmless(raw, cell));
   }
 
   private boolean isBookkeeping(Cell cell) {
@@ -141,15 +237,25 @@ record HiddenDifferences(Comparison raw) {
     return Stream.concat(suspect.streamCells(), raw.getSeed().streamCells())
         .distinct()
         .filter(cell -> suspect.streamWrites(cell).map(StepAccess::getActor).distinct().count() > 1)
-        .sorted(Comparator.comparing(cell -> !raw.haveSamePattern(cell.getKey(), raw.getTrial().contested())));
+        .sorted(
+            Comparator.comparing(
+                cell -> !raw.haveSamePattern(cell.getKey(), raw.getTrial().contested())));
   }
 
   private boolean hasSameContent(Observation run, Cell cell) {
-    return run.getFinalState().findValue(cell.getKey()).equals(raw.getSuspect().getFinalState().findValue(cell.getKey()));
+    return run.getFinalState()
+        .findValue(cell.getKey())
+        .equals(raw.getSuspect().getFinalState().findValue(cell.getKey()));
   }
 
   private List<List<Integer>> listPairs() {
-    return raw.streamActors().flatMap(first -> raw.streamActors().filter(second -> first < second).map(second -> List.of(first, second))).toList();
+    return raw.streamActors()
+        .flatMap(
+            first ->
+                raw.streamActors()
+                    .filter(second -> first < second)
+                    .map(second -> List.of(first, second)))
+        .toList();
   }
 
   private static @Nullable String getAnswer(Observation run, int actor, String name) {

@@ -1,15 +1,17 @@
 package io.raceproof.oracle;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Locale;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.List;
-import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.config.ResourceDeclaration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ClearanceTest {
   @ParameterizedTest(name = "{0}")
@@ -34,8 +36,10 @@ class ClearanceTest {
       if (judgment instanceof Judgment.Undecided question && applied.add(question.remedy())) {
         Matcher line = declaration.matcher(question.remedy());
         if (line.find()) {
-          ResourceDeclaration.Kind kind = ResourceDeclaration.Kind.valueOf(line.group(2).toUpperCase(Locale.ROOT));
-          List<Judgment> judgments = scenario.withResource(line.group(1), kind).judgeAllInterleavings(false);
+          ResourceDeclaration.Kind kind =
+              ResourceDeclaration.Kind.valueOf(line.group(2).toUpperCase(Locale.ROOT));
+          List<Judgment> judgments =
+              scenario.withResource(line.group(1), kind).judgeAllInterleavings(false);
           if (kind == ResourceDeclaration.Kind.BUSINESS) {
             assertThat(judgments).anyMatch(Judgment.Harmful.class::isInstance);
           } else {
@@ -46,6 +50,20 @@ class ClearanceTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"order_fees:id=c1, order_fees:id=*", "order:c1, order:*"})
+  void remedyKeepsANameThatTheRequestAlsoHolds(String key, String expectedGlob) {
+    ModelScenario scenario = ClearanceScenarios.createRepeatedFee(key);
+
+    assertThat(scenario.judgeAllInterleavings(false))
+        .filteredOn(Judgment.Undecided.class::isInstance)
+        .isNotEmpty()
+        .allSatisfy(
+            judgment ->
+                assertThat(((Judgment.Undecided) judgment).remedy())
+                    .contains('"' + expectedGlob + '"'));
   }
 
   private static boolean isCleared(Judgment judgment) {

@@ -78,7 +78,9 @@ final class ModelClient {
               ":80",
               request.uri(),
               List.of(new HttpHeader("x-request-id", getRequestId())),
-              "", body, 200),
+              "",
+              body,
+              200),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;
@@ -213,7 +215,9 @@ final class ModelClient {
                   "gateway:443",
                   path,
                   List.of(new HttpHeader("idempotency-key", idempotencyKey)),
-                  body, "accepted", status),
+                  body,
+                  "accepted",
+                  status),
               List.of(),
               RunStep.Execution.BORROWED);
           return "";
@@ -318,7 +322,8 @@ final class ModelClient {
       String uri,
       List<HttpHeader> headers,
       String requestBody,
-      String responseBody, int status) {
+      String responseBody,
+      int status) {
     return new Operation(
         Protocol.HTTP,
         target,

@@ -338,7 +338,8 @@ class FindingLifecycleTest {
   void benignOccurrenceDoesNotCloseAnUndecidedAnomaly() throws IOException {
     Witness first = createAnomaly(1);
     leader.replayWitness(first, new Verdict.Inconclusive("a total differs", "declare it"));
-    leader.replayWitness(first.withEventIds(first.second(), first.first()), new Verdict.Benign("it expires"));
+    leader.replayWitness(
+        first.withEventIds(first.second(), first.first()), new Verdict.Benign("it expires"));
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
   }

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.anomaly;
 
-import io.raceproof.protocol.event.AccessType;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
@@ -9,6 +8,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
@@ -42,7 +42,7 @@ public final class Comparison {
   private final Map<List<Integer>, Observation> serialRuns = new LinkedHashMap<>();
   private final Map<Observation, List<Cell>> differences = new LinkedHashMap<>();
   private final Map<Observation, List<Cell>> leftovers = new HashMap<>();
-private final Map<Integer, Acceptance> acceptances = new HashMap<>();
+  private final Map<Integer, Acceptance> acceptances = new HashMap<>();
   private @Nullable Inputs inputs;
   private @Nullable DependencyGraph graph;
   private @Nullable Set<List<Object>> serialSteps;
@@ -61,24 +61,28 @@ private final Map<Integer, Acceptance> acceptances = new HashMap<>();
   /**
    * Adds the order as a reference. If it omits an actor, what that actor adds or writes for itself
    * is no difference, but may be a {@link #listLeftovers leftover}.
-*/
+   */
   public void addReference(List<Integer> order) {
     Observation reference = getSerialRun(order);
     List<Cell> cells = new ArrayList<>(suspect.listDifferences(reference));
     List<Cell> left = new ArrayList<>();
-cells.removeIf( cell -> { List<StepAccess> writes =
+    cells.removeIf(
+        cell -> {
+          List<StepAccess> writes =
               suspect
                   .streamWrites(cell)
                   .filter(write -> write.getActor() >= 0 && !order.contains(write.getActor()))
                   .toList();
-          boolean own = !writes.isEmpty() && (!reference.isWritten(cell)
-                  || (cell.element() != null
-                      && reference
-                              .findNumber(cell)
-                              .orElseThrow()
-                              .compareTo(suspect.findNumber(cell).orElseThrow())
-                          < 0)
-                  || listFullRuns().stream().anyMatch(full -> full.agreesOn(cell, suspect)));
+          boolean own =
+              !writes.isEmpty()
+                  && (!reference.isWritten(cell)
+                      || (cell.element() != null
+                          && reference
+                                  .findNumber(cell)
+                                  .orElseThrow()
+                                  .compareTo(suspect.findNumber(cell).orElseThrow())
+                              < 0)
+                      || listFullRuns().stream().anyMatch(full -> full.agreesOn(cell, suspect)));
           if (own && isLeftover(cell, writes)) {
             left.add(cell);
             return !context.isBusiness(cell);
@@ -100,16 +104,30 @@ cells.removeIf( cell -> { List<StepAccess> writes =
   private boolean isLeftover(Cell cell, List<StepAccess> writes) {
     int actor = writes.get(0).getActor();
     Observation alone = getSoloRun(actor);
-    List<Observation> refusals = streamFullRuns().filter(run -> run.getBehavior(actor).omitsActionOf(alone.getBehavior(actor))).toList();
-    if (!getInputs().belongsToEntity(cell) || suspect.agreesOn(cell, seed) || refusals.stream().anyMatch(run -> run.isWrittenBy(cell, actor))) {
+    List<Observation> refusals =
+        streamFullRuns()
+            .filter(run -> run.getBehavior(actor).omitsActionOf(alone.getBehavior(actor)))
+            .toList();
+    if (!getInputs().belongsToEntity(cell)
+        || suspect.agreesOn(cell, seed)
+        || refusals.stream().anyMatch(run -> run.isWrittenBy(cell, actor))) {
       return false;
     }
     boolean existed = cell.element() == null && seed.getValue(cell) != null;
-    boolean reacts = suspect.streamAccesses(actor).anyMatch(write -> write.isWrite() && isContentionStep(write.step()));
-    boolean abandoned = !refusals.isEmpty() && suspect.agreesOn(cell, alone) && (existed || !reacts);
-    boolean movesAmount = cell.element() == null
-        && suspect.findNumber(cell).isPresent()
-        && writes.stream().anyMatch(write -> !write.access().isUnitIncrement() && (existed || write.getType() == AccessType.INCREMENT));
+    boolean reacts =
+        suspect
+            .streamAccesses(actor)
+            .anyMatch(write -> write.isWrite() && isContentionStep(write.step()));
+    boolean abandoned =
+        !refusals.isEmpty() && suspect.agreesOn(cell, alone) && (existed || !reacts);
+    boolean movesAmount =
+        cell.element() == null
+            && suspect.findNumber(cell).isPresent()
+            && writes.stream()
+                .anyMatch(
+                    write ->
+                        !write.access().isUnitIncrement()
+                            && (existed || write.getType() == AccessType.INCREMENT));
     return abandoned || movesAmount;
   }
 
@@ -211,9 +229,11 @@ cells.removeIf( cell -> { List<StepAccess> writes =
   /**
    * Whether the request has a safe method and keeps to it: it changes no stored record, hands no
    * work to a consumer, and its success does not make a later request fail.
-*/
+   */
   public boolean isReadOnly(int actor) {
-    return getSoloBehavior(actor).hasSafeMethod() && !usesUpPermission(actor) && getSoloBehavior(actor)
+    return getSoloBehavior(actor).hasSafeMethod()
+        && !usesUpPermission(actor)
+        && getSoloBehavior(actor)
             .streamEvents()
             .noneMatch(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty())
         && getSoloRun(actor)
@@ -230,7 +250,8 @@ cells.removeIf( cell -> { List<StepAccess> writes =
   private boolean usesUpPermission(int actor) {
     return Acceptance.hasStatus(getSoloBehavior(actor), status -> status < 400)
         && streamActors().allMatch(other -> getSoloBehavior(other).hasSafeMethod())
-        && streamFullRuns().anyMatch(run -> Acceptance.hasStatus(run.getBehavior(actor), status -> status >= 400));
+        && streamFullRuns()
+            .anyMatch(run -> Acceptance.hasStatus(run.getBehavior(actor), status -> status >= 400));
   }
 
   /**
@@ -370,7 +391,8 @@ cells.removeIf( cell -> { List<StepAccess> writes =
       removed |= cells.removeIf(harmless);
     }
     leftovers.values().forEach(cells -> cells.removeIf(harmless));
-return removed; }
+    return removed;
+  }
 
   /**
    * Returns the {@code selected} differences if they set the suspect run apart from every

@@ -30,6 +30,10 @@ import java.util.stream.Stream;
 public final class Inputs {
   private static final int MIN_DIGEST_LENGTH = 8;
   private static final Pattern PREFIX_OF_NUMBER = Pattern.compile("^[A-Za-z]+(?=\\d{3,}$)");
+
+  /** Makes a word an id, except where {@link KeyPattern} keeps the text, as in a table's name. */
+  private static final String ID_MARKER = "0raceproofid";
+
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
 
   private final Observation suspect;
@@ -182,9 +186,11 @@ public final class Inputs {
   /** Replaces the ids in {@code key} with placeholders, including those that are words. */
   public String inferPattern(String key) {
     return KeyPattern.inferPattern(
-        Tokens.replaceWords(
-            key.replace(Tokens.NOISE, "0"),
-            argumentWords.stream().collect(Collectors.toMap(word -> word, word -> "0"))));
+            Tokens.replaceWords(
+                key.replace(Tokens.NOISE, "0"),
+                argumentWords.stream()
+                    .collect(Collectors.toMap(word -> word, word -> ID_MARKER + word))))
+        .replace(ID_MARKER, "");
   }
 
   private Set<String> collectRequestWords(int actor) {

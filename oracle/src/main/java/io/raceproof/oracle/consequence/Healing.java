@@ -1,6 +1,5 @@
 package io.raceproof.oracle.consequence;
 
-import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
@@ -11,6 +10,7 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -39,11 +39,20 @@ public record Healing(Comparison comparison) {
    */
   public boolean expiresInTime(Cell cell) {
     Predicate<Observation> endsAbsent =
-        run -> run.streamEntries(cell).allMatch(entry -> entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis());
+        run ->
+            run.streamEntries(cell)
+                .allMatch(
+                    entry ->
+                        entry.expiring()
+                            && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis());
     return comparison.streamEntries(cell).findAny().isPresent()
         && endsAbsent.test(comparison.getSuspect())
         && comparison.streamFullRuns().anyMatch(endsAbsent)
-        && comparison.streamAllRuns().filter(run -> run.streamEntries(cell).findAny().isPresent()).limit(1).allMatch(endsAbsent);
+        && comparison
+            .streamAllRuns()
+            .filter(run -> run.streamEntries(cell).findAny().isPresent())
+            .limit(1)
+            .allMatch(endsAbsent);
   }
 
   /**
@@ -51,25 +60,47 @@ public record Healing(Comparison comparison) {
    * to live and carries a difference along for as long as requests keep coming.
    */
   public boolean isCarriedForward(Cell cell) {
-    return comparison.streamFullRuns().allMatch(
-        serial -> {
-          List<Integer> order = serial.getRun().actorOrder();
-          int last = order.get(order.size() - 1);
-          return serial.streamWrites(cell).anyMatch(write -> write.getActor() == last && write.getType() == AccessType.WRITE)
-              && serial.streamAccesses(cell).anyMatch(read -> read.getActor() == last && read.getType() == AccessType.READ)
-              && serial.listDifferences(comparison.getSoloRun(last)).stream().anyMatch(other -> other.getKey().equals(cell.getKey()));
-        });
+    return comparison
+        .streamFullRuns()
+        .allMatch(
+            serial -> {
+              List<Integer> order = serial.getRun().actorOrder();
+              int last = order.get(order.size() - 1);
+              return serial
+                      .streamWrites(cell)
+                      .anyMatch(
+                          write -> write.getActor() == last && write.getType() == AccessType.WRITE)
+                  && serial
+                      .streamAccesses(cell)
+                      .anyMatch(
+                          read -> read.getActor() == last && read.getType() == AccessType.READ)
+                  && serial.listDifferences(comparison.getSoloRun(last)).stream()
+                      .anyMatch(other -> other.getKey().equals(cell.getKey()));
+            });
   }
 
   /** Whether a reader causes a declared effect with other arguments than after any serial order. */
   public boolean reachesEffect(Cell cell) {
     Probes probes = new Probes(comparison);
-    Predicate<Observation> hasEffect = run -> run.streamCells().anyMatch(other -> other.kind() == Cell.Kind.EFFECT);
-    return probes.streamProbes(cell)
+    Predicate<Observation> hasEffect =
+        run -> run.streamCells().anyMatch(other -> other.kind() == Cell.Kind.EFFECT);
+    return probes
+        .streamProbes(cell)
         .filter(probe -> !probe.own())
-        .anyMatch(probe -> comparison.streamFullRuns().allMatch(
-            serial -> probes.haveOtherResults(probe, getSuspectExperiment(), serial.toExperiment(),
-                (first, second) -> hasEffect.test(first) && hasEffect.test(second) && Probes.haveOtherEffects(first, second))));
+        .anyMatch(
+            probe ->
+                comparison
+                    .streamFullRuns()
+                    .allMatch(
+                        serial ->
+                            probes.haveOtherResults(
+                                probe,
+                                getSuspectExperiment(),
+                                serial.toExperiment(),
+                                (first, second) ->
+                                    hasEffect.test(first)
+                                        && hasEffect.test(second)
+                                        && Probes.haveOtherEffects(first, second))));
   }
 
   /**
@@ -114,11 +145,23 @@ public record Healing(Comparison comparison) {
           && bound.stream().allMatch(probe -> forgetsInTime(probe, cell, reference))
           && !probes.hasUnboundReader(cell)) {
         // Later requests may use another key, while this one keeps its wrong value.
-        boolean abandoned = comparison.getSuspect().streamEntries(cell).anyMatch(entry -> !entry.expiring())
-            && bound.stream().anyMatch(probe -> comparison.getObserver()
-                .observeRaw(getSuspectExperiment().withProbe(probe.probe().withDelay(comparison.getMaxStaleness())))
-                .filter(later -> later.streamAccesses(cell).findAny().isEmpty()).isPresent());
-        return Optional.of(new Repair(key + " has no effect after max_staleness", abandoned ? "it never expires, so other code may still read it" : null));
+        boolean abandoned =
+            comparison.getSuspect().streamEntries(cell).anyMatch(entry -> !entry.expiring())
+                && bound.stream()
+                    .anyMatch(
+                        probe ->
+                            comparison
+                                .getObserver()
+                                .observeRaw(
+                                    getSuspectExperiment()
+                                        .withProbe(
+                                            probe.probe().withDelay(comparison.getMaxStaleness())))
+                                .filter(later -> later.streamAccesses(cell).findAny().isEmpty())
+                                .isPresent());
+        return Optional.of(
+            new Repair(
+                key + " has no effect after max_staleness",
+                abandoned ? "it never expires, so other code may still read it" : null));
       }
       Optional<Repair> repair =
           probes
@@ -126,7 +169,14 @@ public record Healing(Comparison comparison) {
               .filter(probe -> isDue(probe.period()) && isRepairedBy(probe, cell, reference))
               .map(
                   probe ->
-                      new Repair(Phrases.describeSite(probe.root().site()) + " repairs " + key + " in time", findSideEffect(probe, cell, reference).map(other -> "only then it also writes " + other.getKey().key()).orElse(null)))
+                      new Repair(
+                          Phrases.describeSite(probe.root().site())
+                              + " repairs "
+                              + key
+                              + " in time",
+                          findSideEffect(probe, cell, reference)
+                              .map(other -> "only then it also writes " + other.getKey().key())
+                              .orElse(null)))
               .findFirst()
               .or(
                   () ->
@@ -148,9 +198,12 @@ public record Healing(Comparison comparison) {
                                                               || showsCell(first, second, cell))))
                           .map(
                               probe ->
-                                  new Repair(Phrases.describeSite(probe.root().site()) + " detects that "
-                                      + key
-                                      + " is out of date and answers correctly", null)));
+                                  new Repair(
+                                      Phrases.describeSite(probe.root().site())
+                                          + " detects that "
+                                          + key
+                                          + " is out of date and answers correctly",
+                                      null)));
       if (repair.isPresent()) {
         return repair;
       }
@@ -215,7 +268,8 @@ public record Healing(Comparison comparison) {
                                     .allMatch(
                                         other ->
                                             before.contains(other)
-                                                // findSideEffect judges what the job writes only here.
+                                                // findSideEffect judges what the job writes only
+                                                // here.
                                                 || (other.isState()
                                                     && expected.agreesOn(other, reference)))))
         .isPresent();
@@ -227,13 +281,23 @@ public record Healing(Comparison comparison) {
    */
   private Optional<Cell> findSideEffect(Probes.BoundProbe job, Cell cell, Observation reference) {
     Observer observer = comparison.getObserver();
-    Observation repaired = observer.observeMasked(getSuspectExperiment().withProbe(job.probe())).orElseThrow();
+    Observation repaired =
+        observer.observeMasked(getSuspectExperiment().withProbe(job.probe())).orElseThrow();
     List<Cell> before = comparison.getSuspect().listDifferences(reference);
-    return repaired.listDifferences(observer.observeMasked(reference.toExperiment().withProbe(job.probe())).orElseThrow()).stream()
-        .filter(other -> !before.contains(other)
-            && !other.getKey().equals(cell.getKey())
-            && !comparison.getContext().isDeclared(other, ResourceDeclaration.Kind.BOOKKEEPING)
-            && !repaired.streamWrites(other).allMatch(write -> write.access().isUnitIncrement()))
+    return repaired
+        .listDifferences(
+            observer.observeMasked(reference.toExperiment().withProbe(job.probe())).orElseThrow())
+        .stream()
+        .filter(
+            other ->
+                !before.contains(other)
+                    && !other.getKey().equals(cell.getKey())
+                    && !comparison
+                        .getContext()
+                        .isDeclared(other, ResourceDeclaration.Kind.BOOKKEEPING)
+                    && !repaired
+                        .streamWrites(other)
+                        .allMatch(write -> write.access().isUnitIncrement()))
         .findFirst();
   }
 

@@ -74,7 +74,9 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                         .streamWrites(cell)
                         .allMatch(write -> write.getType() == AccessType.INCREMENT));
     return checked.stream().anyMatch(counts)
-        && ((checked.stream().allMatch(new Healing(comparison)::expiresInTime) && !refusals.get(0).outlastsExpiry()) || refusals.get(0).lapsesInTime());
+        && ((checked.stream().allMatch(new Healing(comparison)::expiresInTime)
+                && !refusals.get(0).outlastsExpiry())
+            || refusals.get(0).lapsesInTime());
   }
 
   public boolean isAnswered() {

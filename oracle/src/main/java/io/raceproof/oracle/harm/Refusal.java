@@ -1,10 +1,10 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
@@ -245,15 +245,29 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
   }
 
   /**
-   * Whether the actor is also refused once the checked keys have expired. They are then a permission
-   * that is used up, and not a limit that lapses.
+   * Whether the actor is also refused once the checked keys have expired. They are then a
+   * permission that is used up, and not a limit that lapses.
    */
   boolean outlastsExpiry() {
-    List<StateEdit> expiries = listCheckedCells().stream().flatMap(before::streamEntries).map(entry -> new StateEdit(entry.key(), null)).distinct().toList();
-    return expiries.stream().anyMatch(edit -> comparison.getTrial().seed().findValue(edit.key()).isPresent())
-        && getBehavior().findRoot()
-            .flatMap(root -> comparison.getObserver().observeRaw(
-                before.toExperiment().withFinalEdits(expiries).withProbe(new Probe(root.position().traceId(), Map.of()))))
+    List<StateEdit> expiries =
+        listCheckedCells().stream()
+            .flatMap(before::streamEntries)
+            .map(entry -> new StateEdit(entry.key(), null))
+            .distinct()
+            .toList();
+    return expiries.stream()
+            .anyMatch(edit -> comparison.getTrial().seed().findValue(edit.key()).isPresent())
+        && getBehavior()
+            .findRoot()
+            .flatMap(
+                root ->
+                    comparison
+                        .getObserver()
+                        .observeRaw(
+                            before
+                                .toExperiment()
+                                .withFinalEdits(expiries)
+                                .withProbe(new Probe(root.position().traceId(), Map.of()))))
             .filter(run -> Collections.disjoint(run.getBehavior(0).actions(), listOmittedActions()))
             .isPresent();
   }

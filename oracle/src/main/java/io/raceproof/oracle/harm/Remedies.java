@@ -2,6 +2,7 @@ package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.KeyPattern;
 
 /** The declarations that decide an undecided run. */
@@ -12,8 +13,7 @@ public final class Remedies {
     String name = cell.getKey().key();
     return cell.isState()
         ? "resources: [{keys: \"%s\", kind: business}] (or kind: bookkeeping)"
-            .formatted(
-                comparison.getInputs().inferPattern(name).replace(KeyPattern.PLACEHOLDER, "*"))
+            .formatted(inferGlob(comparison, name))
         : "dependencies: [{match: \"%s *%s\", kind: effect, repeatable: true}] (or kind: query)"
             .formatted(
                 name.substring(0, name.indexOf(' ')),
@@ -26,15 +26,19 @@ public final class Remedies {
   /** For a difference that no declaration can turn into a proof. */
   public static String declareHarmless(Comparison comparison, Cell cell) {
     return "make the requests' steps atomic or, if the difference is harmless, add resources: [{keys: \"%s\", kind: bookkeeping}]"
-        .formatted(comparison.getInputs().inferPattern(cell.getKey().key()).replace(KeyPattern.PLACEHOLDER, "*"));
+        .formatted(inferGlob(comparison, cell.getKey().key()));
   }
 
   public static String declareInvariant(Comparison comparison) {
     return "invariants: [{name: NAME, keys: \"%s\", expression: CONDITION}]"
-        .formatted(
-            comparison
-                .getInputs()
-                .inferPattern(comparison.getTrial().contested().key())
-                .replace(KeyPattern.PLACEHOLDER, "*"));
+        .formatted(inferGlob(comparison, comparison.getTrial().contested().key()));
+  }
+
+  /** A request may hold every word of a key, and a glob without any would declare all keys. */
+  private static String inferGlob(Comparison comparison, String key) {
+    String glob = comparison.getInputs().inferPattern(key).replace(KeyPattern.PLACEHOLDER, "*");
+    return glob.chars().anyMatch(Character::isLetter)
+        ? glob
+        : KeyPattern.inferGlob(key.replace(Tokens.NOISE, "0"));
   }
 }

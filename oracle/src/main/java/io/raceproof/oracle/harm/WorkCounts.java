@@ -1,12 +1,12 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.protocol.event.AccessType;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Decisions;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.AccessType;
 import java.util.List;
 
 /**
@@ -27,10 +27,16 @@ public record WorkCounts(Comparison comparison) {
     }
     boolean readOnlyRequests =
         accesses.stream().allMatch(access -> comparison.isReadOnly(access.getActor()))
- // An amount that is added past a check is the work itself, whatever the request's method.
- && (accesses.stream().allMatch(access -> access.getType() != AccessType.INCREMENT || access.access().isUnitIncrement())
-     || !comparison.getInputs().belongsToEntity(cell)
-     || Refusal.listEscaped(comparison).stream().noneMatch(refusal -> refusal.isAnswered() && refusal.prevents(cell)));
+            // An amount that is added past a check is the work itself, whatever the request's
+            // method.
+            && (accesses.stream()
+                    .allMatch(
+                        access ->
+                            access.getType() != AccessType.INCREMENT
+                                || access.access().isUnitIncrement())
+                || !comparison.getInputs().belongsToEntity(cell)
+                || Refusal.listEscaped(comparison).stream()
+                    .noneMatch(refusal -> refusal.isAnswered() && refusal.prevents(cell)));
     boolean undisturbedPath =
         comparison
             .streamActors()

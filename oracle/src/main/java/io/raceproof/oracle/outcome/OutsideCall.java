@@ -8,6 +8,7 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,13 +50,19 @@ public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) 
     return calls;
   }
 
-  /** Selects the calls that were accepted, counting those with equal idempotency keys once. */
+  /**
+   * Selects the calls that were accepted, counting those with equal idempotency keys once. Status
+   * 303 points to the result of a request that has been processed.
+   */
   public static List<OutsideCall> selectAccepted(List<OutsideCall> calls) {
     Set<String> idempotencyKeys = new HashSet<>();
     List<OutsideCall> accepted = new ArrayList<>();
     for (OutsideCall call : calls) {
       if (Messages.decodeResponse(call.getEvent())
-              .filter(response -> response.status() / 100 == 2)
+              .filter(
+                  response ->
+                      response.status() / 100 == 2
+                          || response.status() == HttpURLConnection.HTTP_SEE_OTHER)
               .isPresent()
           && call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true)) {
         accepted.add(call);
@@ -71,7 +78,11 @@ public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) 
   public static long countUnrefused(List<OutsideCall> calls) {
     Set<String> idempotencyKeys = new HashSet<>();
     return calls.stream()
-        .filter(call -> Messages.decodeResponse(call.getEvent()).filter(response -> response.status() / 100 == 4).isEmpty())
+        .filter(
+            call ->
+                Messages.decodeResponse(call.getEvent())
+                    .filter(response -> response.status() / 100 == 4)
+                    .isEmpty())
         .filter(call -> call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true))
         .count();
   }

@@ -250,8 +250,10 @@ final class Exploration {
    * @param rerunProof the proof that is repeated on the catalog's build; null for a first proof, on
    *     the recorded build
    * @param explainsAnomaly whether the plan's actors showed an anomaly in production
+   * @param limit if not null, the value from which the plan's {@link CheckedCounter} starts
    */
-  record Goal(@Nullable Proof rerunProof, boolean explainsAnomaly) {}
+  record Goal(
+      @Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit) {}
 
   /**
    * How to explore.
@@ -267,6 +269,15 @@ final class Exploration {
       @Nullable Schedule provenSchedule) {
     boolean recordedBuild() {
       return goal.rerunProof == null;
+    }
+
+    Options withLimit(CheckedCounter.Limit limit) {
+      return new Options(
+          readers,
+          new Goal(goal.rerunProof, /* explainsAnomaly= */ false, limit),
+          provenCauses,
+          reuse,
+          provenSchedule);
     }
 
     Options withoutReuse() {

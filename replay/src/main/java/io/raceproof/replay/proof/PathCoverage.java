@@ -1,6 +1,8 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Position;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,18 +65,30 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
 
   /**
    * Finds an anomaly whose actors both completed their work in production, but in none of {@code
-   * runs} together. Whatever refuses one of them in the sandbox did not do so there.
+   * runs} together and from reads as stale. Whatever refuses or excludes one of them in the sandbox
+   * did not do so there.
    */
   Optional<Verdict.Inconclusive> findUnexplainedAnomaly(List<Run> runs) {
     List<Work> work = listWork();
+    boolean overlapped =
+        haveSharedBasis(
+            plan.eventsByActor().get(0),
+            plan.eventsByActor().get(1),
+            (read, write) ->
+                Events.isCertainlyBefore(
+                    read.position().endMicros(), read, write.position().startMicros(), write));
     return hasInterveningWriter()
-            || runs.stream().anyMatch(run -> work.stream().allMatch(each -> each.isRepeatedIn(run)))
+            || runs.stream()
+                .anyMatch(
+                    run ->
+                        work.stream().allMatch(each -> each.isRepeatedIn(run))
+                            && (!overlapped || haveSharedBasis(run)))
         ? Optional.empty()
         : Optional.of(
             new Verdict.Inconclusive(
-                "In production both requests completed their work on "
+                "In production both requests acted on "
                     + plan.contested().key()
-                    + ", but in the sandbox one of them always stops earlier",
+                    + " without seeing each other, but in the sandbox one of them always waits or stops earlier",
                 "check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run"));
   }
 
@@ -80,6 +96,66 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
   boolean omitsWork(Run repetition, Run original) {
     return listWork().stream()
         .anyMatch(work -> work.isRepeatedIn(original) && !work.isRepeatedIn(repetition));
+  }
+
+  /** An actor's first write to the contested key, and its last read of what that write changes. */
+  private record Update(Event read, Access value, Event write) {}
+
+  private boolean haveSharedBasis(Run run) {
+    List<Event> events = run.streamEvents().toList();
+    IntFunction<List<Event>> eventsOf =
+        actor ->
+            run.steps().stream()
+                .filter(step -> step.actorIndex() == actor)
+                .map(RunStep::event)
+                .toList();
+    return haveSharedBasis(
+        eventsOf.apply(0),
+        eventsOf.apply(1),
+        (read, write) -> events.indexOf(read) < events.indexOf(write));
+  }
+
+  /** Whether both actors update the contested key from a read that lacks the other's write. */
+  private boolean haveSharedBasis(
+      List<Event> firstActor, List<Event> secondActor, BiPredicate<Event, Event> precedes) {
+    return findUpdate(firstActor)
+        .flatMap(
+            first ->
+                findUpdate(secondActor)
+                    .filter(
+                        second ->
+                            (first.value.resource().equals(second.value.resource())
+                                    && first.value.before().isKnownEqual(second.value.before()))
+                                || (precedes.test(first.read, second.write)
+                                    && precedes.test(second.read, first.write))))
+        .isPresent();
+  }
+
+  private Optional<Update> findUpdate(List<Event> events) {
+    return events.stream()
+        .filter(this::writesGuardedKey)
+        .findFirst()
+        .flatMap(
+            write ->
+                events.stream()
+                    .takeWhile(event -> !event.equals(write))
+                    .flatMap(
+                        read ->
+                            read.accesses().stream()
+                                .filter(
+                                    value ->
+                                        value.type() == AccessType.READ
+                                            && plan.isContested(value.resource().key())
+                                            && write.accesses().stream()
+                                                .anyMatch(
+                                                    access ->
+                                                        access.type().isWrite()
+                                                            && access
+                                                                .resource()
+                                                                .overlaps(value.resource())))
+                                .limit(1)
+                                .map(value -> new Update(read, value, write)))
+                    .reduce((earlier, later) -> later));
   }
 
   private List<Work> listWork() {

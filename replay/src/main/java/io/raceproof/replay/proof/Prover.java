@@ -4,6 +4,7 @@ import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
+import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -60,6 +61,7 @@ public final class Prover {
 
   private ProcessReuse lastReuse = ProcessReuse.WARM;
   private @Nullable Schedule lastHarmfulSchedule;
+  private CheckedCounter.@Nullable Limit lastLimit;
 
   /** Derives the last explored plan for a variant of its candidate. */
   private Function<Planner, ReplayPlan> lastPlanSelector = Prover::selectPair;
@@ -88,7 +90,7 @@ public final class Prover {
         plan,
         new Exploration.Options(
             variantReaders,
-            new Exploration.Goal(null, /* explainsAnomaly= */ false),
+            new Exploration.Goal(null, /* explainsAnomaly= */ false, lastLimit),
             provenCauses,
             lastReuse,
             Objects.requireNonNull(lastHarmfulSchedule)));
@@ -199,10 +201,25 @@ public final class Prover {
         plan,
         new Exploration.Options(
             readers,
-            new Exploration.Goal(rerunProof, anomalous && plan.actors().size() == 2),
+            new Exploration.Goal(
+                rerunProof,
+                anomalous && plan.actors().size() == 2,
+                findProvenLimit(plan, rerunProof)),
             provenCauses,
             ProcessReuse.WARM,
             null));
+  }
+
+  /** A rerun starts from the proof's own value, which need not be the one that its actors read. */
+  private static CheckedCounter.@Nullable Limit findProvenLimit(
+      ReplayPlan plan, @Nullable Proof proof) {
+    Certificate certificate = proof == null ? null : proof.certificate();
+    return certificate == null
+        ? null
+        : CheckedCounter.find(plan)
+            .flatMap(counter -> counter.findNumber(certificate.seed()))
+            .map(value -> new CheckedCounter.Limit(value, /* recorded= */ true))
+            .orElse(null);
   }
 
   private boolean isOrderedFromOutside(ReplayPlan plan) {
@@ -237,12 +254,26 @@ public final class Prover {
               "point services." + origin.service() + ".command at the deployed build");
         }
       }
-      Exploration exploration = new Exploration(context, options);
+      Optional<CheckedCounter> counter = CheckedCounter.find(plan);
+      CheckedCounter.Limit limit = options.goal().limit();
+      Exploration exploration =
+          new Exploration(
+              counter.isPresent() && limit != null
+                  ? counter.get().startFrom(context, limit.value())
+                  : context,
+              options);
       Verdict verdict = exploration.explore();
       if (verdict instanceof Verdict.Confirmed) {
         lastHarmfulSchedule = exploration.getHarmfulSchedule();
+        lastLimit = limit;
       }
-      return verdict;
+      Optional<CheckedCounter.Limit> untested =
+          verdict instanceof Verdict.Refuted
+                  && options.goal().explainsAnomaly()
+                  && counter.isPresent()
+              ? counter.get().findLimit(context)
+              : Optional.empty();
+      return untested.map(value -> explorePlan(plan, options.withLimit(value))).orElse(verdict);
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {

@@ -91,6 +91,7 @@ final class SuspectJudge {
     }
     TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
     Judgment judgment = first.judgment();
+    CheckedCounter.Limit limit = options.goal().limit();
     if (suspect.doubt() != null
         && (options.recordedBuild() || !(judgment instanceof Judgment.Harmless))) {
       clearance.addDoubt(suspect.doubt());
@@ -99,6 +100,16 @@ final class SuspectJudge {
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
       clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
+    } else if (judgment instanceof Judgment.Harmful harmful && limit != null && !limit.recorded()) {
+      clearance.addDoubt(
+          new Verdict.Inconclusive(
+              "If "
+                  + plan.contested().key()
+                  + " starts at "
+                  + limit.value().toPlainString()
+                  + ", which the recording does not show: "
+                  + harmful.diagnosis().summary(),
+              "wait for an occurrence at that value"));
     } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
       foreignHarms.add(first);
       clearance.addForeignHarm(harmful.diagnosis().resources().get(0));

@@ -35,6 +35,20 @@ public record RunContext(
         recordedBuild);
   }
 
+  /** Unlike {@link #withSeed}, for runs that may become evidence. */
+  public RunContext withEditedSeed(Seed replacement) {
+    return new RunContext(
+        testbed,
+        stores,
+        plan,
+        replacement,
+        outsideOrder,
+        counterparts,
+        new PlaceholderExperiment(/* enabled= */ true),
+        randomKeys,
+        recordedBuild);
+  }
+
   public RunContext withPlan(ReplayPlan replacement) {
     return new RunContext(
         testbed,

@@ -1,20 +1,24 @@
 package io.raceproof.replay.proof;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.run.StoreState;
-import io.raceproof.protocol.run.Run;
-import io.raceproof.replay.plan.TraceBuilder;
-import io.raceproof.protocol.run.RunStep;
-import java.util.ArrayList;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.replay.plan.TraceBuilder;
+import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 class PathCoverageTest {
   private final PathCoverage coverage =
-      new PathCoverage(TraceBuilder.planPair(createSale(1, "stock:7"), createSale(2, "stock:7"), Declarations.NONE), null);
+      new PathCoverage(
+          TraceBuilder.planPair(
+              createSale(1, "stock:7"), createSale(2, "stock:7"), Declarations.NONE),
+          null);
 
   @Test
   void eachActorMustRepeatItsWrite() {
@@ -42,6 +46,18 @@ class PathCoverageTest {
     assertThat(coverage.findUnexplainedAnomaly(List.of(first, both))).isEmpty();
     assertThat(coverage.omitsWork(first, both)).isTrue();
     assertThat(coverage.omitsWork(both, first)).isFalse();
+  }
+
+  @Test
+  void aLockThatExcludesOnlyInTheSandboxExplainsNoAnomaly() {
+    TraceBuilder waiting =
+        new TraceBuilder(2, 100, 140)
+            .addAccess(130, AccessType.READ, "stock:7", 0)
+            .addAccess(135, AccessType.WRITE, "stock:7", -1);
+
+    assertThat(
+            coverage.findUnexplainedAnomaly(List.of(createRun(createSale(1, "stock:7"), waiting))))
+        .isPresent();
   }
 
   private static TraceBuilder createRefusal(long traceId) {

@@ -26,8 +26,8 @@ class RejectedRequestsTest {
     "201,500,403,true",
     "200,401,200,false",
     "200,409,409,true",
-"200,404,404,true",
-"200,409,200,false",
+    "200,404,404,true",
+    "200,409,200,false",
     "500,500,500,false"
   })
   void doubtsOnlyARequestThatNoSerialRunAdmits(

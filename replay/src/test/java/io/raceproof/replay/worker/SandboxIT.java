@@ -111,17 +111,22 @@ class SandboxIT {
   @Test
   void followsASymbolicLinkBackToAnOlderRelease() throws IOException {
     Configuration configuration = createConfiguration(directory, "sh", "current/start.sh");
-    String command = String.join(" ", createSampleConfiguration(directory).services().get("service").command());
-    Files.writeString(Files.createDirectory(directory.resolve("old")).resolve("start.sh"), "echo old release");
-    Files.writeString(Files.createDirectory(directory.resolve("new")).resolve("start.sh"), "exec " + command);
+    String command =
+        String.join(" ", createSampleConfiguration(directory).services().get("service").command());
+    Files.writeString(
+        Files.createDirectory(directory.resolve("old")).resolve("start.sh"), "echo old release");
+    Files.writeString(
+        Files.createDirectory(directory.resolve("new")).resolve("start.sh"), "exec " + command);
     Path link = Files.createSymbolicLink(directory.resolve("current"), Path.of("new"));
 
     try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
-      assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).ready()).isTrue();
+      assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).ready())
+          .isTrue();
       Files.delete(link);
       Files.createSymbolicLink(link, Path.of("old"));
 
-      assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail()).contains("old release");
+      assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
+          .contains("old release");
     }
   }
 

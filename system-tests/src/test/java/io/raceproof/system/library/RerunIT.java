@@ -1,0 +1,84 @@
+package io.raceproof.system.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.state.RerunScenarios;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import redis.clients.jedis.Jedis;
+
+/** A rerun exits with 0 only on a build that did the recorded work without harm. */
+class RerunIT extends ScenarioContract {
+  private static final int FIRST_ID = 1000;
+
+  RerunIT() {
+    super(RerunScenarios.BUGS, List.of());
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of(
+        "-cp",
+        CLASS_PATH + File.pathSeparator + directory.resolve("classes"),
+        RerunScenarios.class.getName(),
+        redisPort,
+        servicePort);
+  }
+
+  @Override
+  void startServices() throws IOException {
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      // The contract uses one id a second.
+      for (long id = FIRST_ID; id <= FIRST_ID + TIMEOUT.toSeconds(); id++) {
+        redis.set("sale:" + id, Integer.toString(RerunScenarios.INITIAL_STOCK));
+      }
+    }
+    startService(writeConfiguration("cluster", Map.of(), List.of("coupon:*:credit")));
+  }
+
+  @Override
+  void checkReports() throws IOException {
+    Path coupon = exportBundle("coupon");
+    Path sale = exportBundle("sale");
+    stopCluster();
+    // Gives every rerun another build digest than the recorded one.
+    Files.writeString(
+        Files.createDirectory(directory.resolve("classes")).resolve("Unused.class"), "unused");
+
+    assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
+    Map<String, Integer> expected =
+        Map.of("remembering", 1, "idle", 3, "undeclared", 3, "atomic", 0);
+    Map<String, Integer> actual = new HashMap<>();
+    for (String build : expected.keySet()) {
+      actual.put(build, rerunBundle(coupon, build));
+    }
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  /** The configuration lacks the declaration that names the coupon's harm. */
+  private int rerunBundle(Path bundle, String build) throws IOException {
+    return getExitStatus(
+        "replay",
+        bundle,
+        "--config=" + writeConfiguration(build, Map.of("env", Map.of("BUILD", build))));
+  }
+
+  private Path exportBundle(String scenario) throws IOException {
+    String id =
+        runRaceproof("findings", "--json", getApiOption())
+            .valueStream()
+            .filter(finding -> finding.required("resources").path(0).asText().startsWith(scenario))
+            .findFirst()
+            .orElseThrow()
+            .required("id")
+            .asText();
+    Path bundle = directory.resolve(scenario + ".bundle");
+    assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
+    return bundle;
+  }
+}
