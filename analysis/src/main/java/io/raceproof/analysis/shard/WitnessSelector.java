@@ -26,6 +26,9 @@ final class WitnessSelector {
   private static final long MARGIN_WEIGHT = 100;
   private static final long IDLE_MICROS = 60_000_000;
 
+  /** Keys differ in their declarations and values, so a busy one must not hide the others. */
+  private static final long REPEATED_KEY_COST = IDLE_MICROS / 2;
+
   private record ClassKey(
       Signature signature, long classId, Anomaly anomaly, @Nullable PruningLimit limit) {
     ClassKey(Signature signature, long classId, Anomaly anomaly) {
@@ -42,6 +45,7 @@ final class WitnessSelector {
   private static final class ClassState {
     @Nullable Conflict best;
     long bestCost;
+    long publishedKeyHash;
     long occurrenceCount;
     long dueMicros = Long.MIN_VALUE;
   }
@@ -88,7 +92,8 @@ final class WitnessSelector {
   private void addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
     ClassState state = classes.computeIfAbsent(key, this::createState);
     state.occurrenceCount += occurrenceCount;
-    long cost = estimateCost(conflict);
+    boolean repeatedKey = conflict.later().access().keyHash() == state.publishedKeyHash;
+    long cost = estimateCost(conflict) + (repeatedKey ? REPEATED_KEY_COST : 0);
     if (state.best == null || cost <= state.bestCost) {
       state.best = conflict;
       state.bestCost = cost;
@@ -110,6 +115,7 @@ final class WitnessSelector {
                 state.best,
                 state.occurrenceCount,
                 key.limit));
+        state.publishedKeyHash = state.best.later().access().keyHash();
         state.best = null;
         state.occurrenceCount = 0;
         state.dueMicros = micros + INTERVAL_MICROS;

@@ -334,6 +334,17 @@ class ResourceShardTest {
     }
   }
 
+  @Test
+  void singleRaceOnOneKeyIsSelectedAmidTheSameClassOnAnother() {
+    for (long millis = 0; millis < 10_000; millis += 10) {
+      long keyHash = millis == 5100 ? KEY + 1 : KEY;
+      history.startRequest(keyHash, millis).addWrite(millis + 1, 1);
+      history.startRequest(keyHash, millis).addWrite(millis + 2, 1);
+    }
+
+    assertThat(history.runShard()).anyMatch(witness -> witness.keyHash() == KEY + 1);
+  }
+
   private void addConflictPerPattern(int patternCount, boolean sql) {
     for (int key = 1; key <= patternCount; key++) {
       for (int millis = 1; millis <= 2; millis++) {

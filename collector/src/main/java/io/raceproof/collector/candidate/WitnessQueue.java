@@ -1,5 +1,9 @@
 package io.raceproof.collector.candidate;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.protocol.cluster.OfferDecision;
@@ -35,6 +39,9 @@ final class WitnessQueue {
 
   private final List<Witness> witnesses = new ArrayList<>();
 
+  /** The keys of the last accepted witnesses, oldest first. Other keys are offered before them. */
+  private final Set<Long> acceptedKeyHashes = new LinkedHashSet<>();
+
   /**
    * Witnesses of incomplete candidates whose evidence may still arrive, with the monotonic time of
    * their next attempt.
@@ -54,14 +61,30 @@ final class WitnessQueue {
     occurrenceCount += count;
     int lastIndex = witnesses.size() - 1;
     if (lastIndex > 0
+        && witnesses.get(lastIndex).keyHash() == witness.keyHash()
         && Windows.getStart(witnesses.get(lastIndex).endMicros())
             == Windows.getStart(witness.endMicros())) {
       witnesses.remove(lastIndex);
     } else if (witnesses.size() == MAX_WITNESS_COUNT) {
-      // The oldest are decided first and the newest are retained longest.
-      witnesses.remove(MAX_WITNESS_COUNT / 2);
+      witnesses.remove(findRemovableIndex());
     }
     witnesses.add(witness);
+  }
+
+  /**
+   * The oldest witnesses are decided first and the newest are retained longest, so this is one near
+   * the middle, preferably of a key that has another.
+   */
+  private int findRemovableIndex() {
+    return IntStream.range(MAX_WITNESS_COUNT / 2, MAX_WITNESS_COUNT)
+        .filter(
+            index ->
+                witnesses.stream()
+                        .filter(other -> other.keyHash() == witnesses.get(index).keyHash())
+                        .count()
+                    > 1)
+        .findFirst()
+        .orElse(MAX_WITNESS_COUNT / 2);
   }
 
   long getNextOfferMicros() {
@@ -102,18 +125,28 @@ final class WitnessQueue {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Returns an offer of the newest complete witness, or else of an incomplete one, or null. */
+  /**
+   * Returns an offer of the newest complete witness, preferring a key that was not accepted
+   * recently, or else of an incomplete one, or null.
+   */
   @Nullable WitnessOffer findOffer(WitnessJudge judge, long monotonicMicros) {
     WitnessOffer incompleteOffer = null;
+    Witness onAcceptedKey = null;
     for (int index = witnesses.size() - 1; index >= 0; index--) {
       Witness witness = witnesses.get(index);
       Completeness.State state = judge.judgeWitness(witness).state();
       if (state == Completeness.State.COMPLETE) {
-        return createOffer(witness, true, monotonicMicros);
+        if (!acceptedKeyHashes.contains(witness.keyHash())) {
+          return createOffer(witness, true, monotonicMicros);
+        }
+        onAcceptedKey = Objects.requireNonNullElse(onAcceptedKey, witness);
       }
       if (state == Completeness.State.INCOMPLETE && monotonicMicros >= nextIncompleteOfferMicros) {
         incompleteOffer = createOffer(witness, false, monotonicMicros);
       }
+    }
+    if (onAcceptedKey != null) {
+      return createOffer(onAcceptedKey, true, monotonicMicros);
     }
     for (Map.Entry<Witness, Long> retry : retries.entrySet()) {
       if (monotonicMicros >= retry.getValue()
@@ -148,6 +181,11 @@ final class WitnessQueue {
     if (decision.accepted()) {
       witnesses.remove(offer.witness());
       retries.remove(offer.witness());
+      if (offer.complete()
+          && acceptedKeyHashes.add(offer.witness().keyHash())
+          && acceptedKeyHashes.size() > MAX_WITNESS_COUNT) {
+        acceptedKeyHashes.remove(acceptedKeyHashes.iterator().next());
+      }
     }
   }
 

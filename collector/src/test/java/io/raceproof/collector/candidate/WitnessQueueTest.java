@@ -1,0 +1,61 @@
+package io.raceproof.collector.candidate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.window.Coverage;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WitnessQueueTest {
+  private static final long SECOND = 1_000_000;
+  private static final long BUSY_KEY = 1;
+  private static final long RARE_KEY = 2;
+
+  private final WitnessQueue queue = new WitnessQueue();
+  private final WitnessJudge judge =
+      new WitnessJudge(new WindowView(new Coverage(0, 100 * SECOND, List.of()), 0));
+
+  @Test
+  void rareKeyIsOfferedAheadOfABusyKeyThatWasReplayed() {
+    addWitness(BUSY_KEY, 0);
+    assertThat(acceptOffer().keyHash()).isEqualTo(BUSY_KEY);
+    for (int second = 1; second < 60; second++) {
+      if (second == 15) {
+        addWitness(RARE_KEY, second);
+      }
+      addWitness(BUSY_KEY, second);
+    }
+
+    assertThat(acceptOffer().keyHash()).isEqualTo(RARE_KEY);
+    assertThat(acceptOffer().endMicros()).isEqualTo(59 * SECOND);
+  }
+
+  private Witness acceptOffer() {
+    WitnessOffer offer = queue.findOffer(judge, 0);
+    queue.applyDecision(offer, new OfferDecision(true, 0), 0);
+    return offer.witness();
+  }
+
+  private void addWitness(long keyHash, long second) {
+    queue.addWitness(
+        new Witness(
+            Signature.of(1, 1, 2),
+            0,
+            Anomaly.OVERWRITTEN_READ,
+            keyHash,
+            new EventId(1, StepPath.of(1)),
+            new EventId(2, StepPath.of(1)),
+            List.of(),
+            second * SECOND,
+            second * SECOND),
+        1);
+  }
+}
