@@ -3,8 +3,8 @@
 ## Problem
 
 Collectors see conflicts thousands of times faster than sandboxes can replay them, and nearly all are benign. A refutation
-holds only for its witness: check-then-decrement is harmless until the last unit. So no signature can be closed except by a
-proof, and a new bug must not wait behind the benign ones.
+holds only for its witness: check-then-decrement is harmless until the last unit. A proof does too. So no signature is ever
+closed, and a new bug must not wait behind the benign ones.
 
 ## Options
 

@@ -1,9 +1,5 @@
 package io.raceproof.collector.candidate;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.protocol.cluster.OfferDecision;
@@ -13,10 +9,14 @@ import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

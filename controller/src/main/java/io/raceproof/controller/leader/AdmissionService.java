@@ -103,7 +103,7 @@ final class AdmissionService implements CandidateSink {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitCommand(
           new StateCommand.EnqueueCandidate(
-              witness, candidate.conflict(), stored, access.getTime()));
+              witness, candidate.conflict(), stored, access.getTime(), /* samplesReports= */ true));
     } else {
       // A failure would make the collector resend the traces and retain its log.
       access.runLocked(state -> untested.markDeferred(witness, access.getTime()));

@@ -46,7 +46,8 @@ final class OfferPolicy {
     Witness witness = offer.witness();
     untested.clearDeferred(witness);
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
-    if (history.isProven(witness, state.getReports())) {
+    boolean reported = history.isReported(state.getReports());
+    if (reported && !offer.complete()) {
       return deferOffer(COUNTED_MILLIS, now);
     }
     Optional<Witness> holder = reservations.findHolder(offer, now);
@@ -54,7 +55,7 @@ final class OfferPolicy {
       return holder.get().equals(witness) ? ACCEPTED : deferOffer(DEFERRED_MILLIS, now);
     }
     if (offer.complete()) {
-      return decideReplay(state.getJobs(), history, offer, capacity, now);
+      return decideReplay(state.getJobs(), history, reported, offer, capacity, now);
     }
     if (state.getSignatures().findHistory(history.getId()).isEmpty()) {
       return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
@@ -70,6 +71,7 @@ final class OfferPolicy {
   private OfferDecision decideReplay(
       JobTable jobs,
       SignatureHistory history,
+      boolean reported,
       WitnessOffer offer,
       QueueCapacity capacity,
       Instant now) {
@@ -80,14 +82,16 @@ final class OfferPolicy {
       return deferOffer(DEFERRED_MILLIS, now);
     }
     boolean idle = jobs.listJobs().size() + reservations.getCount() < capacity.slotCount();
-    if (classHistory.getDueMillis(idle) > now.toEpochMilli()) {
+    if (classHistory.getDueMillis(idle, reported) > now.toEpochMilli()) {
       // The sandboxes may be idle by the earlier of the two due times.
-      long idleDelayMillis = classHistory.getDueMillis(/* idle= */ true) - now.toEpochMilli();
-      return deferOffer(
-          idleDelayMillis > 0 ? Math.min(idleDelayMillis, MAX_BACKOFF_MILLIS) : RESAMPLE_MILLIS,
-          now);
+      long idleDelayMillis =
+          classHistory.getDueMillis(/* idle= */ true, reported) - now.toEpochMilli();
+      long delayMillis =
+          idleDelayMillis > 0 ? Math.min(idleDelayMillis, MAX_BACKOFF_MILLIS) : RESAMPLE_MILLIS;
+      // Offers also carry a report's occurrence counts.
+      return deferOffer(reported ? Math.min(delayMillis, COUNTED_MILLIS) : delayMillis, now);
     }
-    Priority priority = history.getPriority(witness, classJobCount > 0);
+    Priority priority = history.getPriority(witness, classJobCount > 0, reported);
     boolean first = priority == Priority.NEW_ANOMALY || priority == Priority.NEW_CLASS;
     boolean recent = first && untested.recordOffer(witness, now).compareTo(RECENT_PERIOD) < 0;
     boolean admitted =

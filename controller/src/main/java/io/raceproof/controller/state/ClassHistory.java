@@ -23,11 +23,19 @@ public record ClassHistory(
       new Backoff(1, Duration.ofSeconds(16), Duration.ofHours(1));
   private static final Backoff ORDERED =
       new Backoff(4, Duration.ofSeconds(2), Duration.ofMinutes(10));
+
+  /** At most as long as a collector keeps a refused witness, so that the last one is replayed. */
+  private static final Backoff REPORTED =
+      new Backoff(1, Duration.ofSeconds(8), Duration.ofMinutes(1));
+
   private static final int IDLE_SPEEDUP = 8;
+
+  /** Lower, because a reported race usually goes on, and its replays take longer. */
+  private static final int REPORTED_IDLE_SPEEDUP = 2;
 
   /** No delay before the first {@code immediateCount} attempts, then a doubling one. */
   private record Backoff(int immediateCount, Duration initialDelay, Duration maxDelay) {
-    long getDueMillis(int attemptCount, long lastAttemptMillis, boolean idle) {
+    long getDueMillis(int attemptCount, long lastAttemptMillis, int speedup) {
       if (attemptCount < immediateCount) {
         return 0;
       }
@@ -35,7 +43,7 @@ public record ClassHistory(
           Math.min(
               maxDelay.toMillis(),
               initialDelay.toMillis() << Math.min(attemptCount - immediateCount, 20));
-      return lastAttemptMillis + delayMillis / (idle ? IDLE_SPEEDUP : 1);
+      return lastAttemptMillis + delayMillis / speedup;
     }
   }
 
@@ -45,11 +53,16 @@ public record ClassHistory(
 
   /**
    * Returns the earliest time of the next replay, which is sooner when sandboxes are {@code idle}.
+   *
+   * @param reported whether the signature has an open report
    */
-  public long getDueMillis(boolean idle) {
+  public long getDueMillis(boolean idle, boolean reported) {
+    int speedup = idle ? IDLE_SPEEDUP : 1;
     return Math.max(
-        getBackoff().getDueMillis(replayCount, lastReplayMillis, idle),
-        ORDERED.getDueMillis(orderedCount, lastOrderedMillis, idle));
+        reported && witnessClass.isAnomalous()
+            ? REPORTED.getDueMillis(replayCount, lastReplayMillis, idle ? REPORTED_IDLE_SPEEDUP : 1)
+            : getBackoff().getDueMillis(replayCount, lastReplayMillis, speedup),
+        ORDERED.getDueMillis(orderedCount, lastOrderedMillis, speedup));
   }
 
   /** Returns how many witnesses of this class may be in the queue together. */

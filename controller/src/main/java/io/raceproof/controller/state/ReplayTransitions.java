@@ -42,14 +42,17 @@ final class ReplayTransitions {
   void enqueueCandidate(StateCommand.EnqueueCandidate command) {
     Witness witness = command.witness();
     SignatureHistory history = signatures.touchSignature(witness, command.conflict());
-    if (history.isProven(witness, reports)
+    if ((!command.samplesReports() && history.isProven(witness, reports))
         || jobs.listGroupJobs(history.getId()).stream()
             .anyMatch(job -> job.witness().equals(witness))) {
       return;
     }
     WitnessClass witnessClass = history.getClassHistory(witness).witnessClass();
     Priority priority =
-        history.getPriority(witness, jobs.countClassJobs(history.getId(), witnessClass) > 0);
+        history.getPriority(
+            witness,
+            jobs.countClassJobs(history.getId(), witnessClass) > 0,
+            command.samplesReports() && history.isReported(reports));
     Job job =
         new Job(
             jobs.allocateJobId(command.at()),
@@ -162,7 +165,7 @@ final class ReplayTransitions {
     signatures.recordProof(history, job, command);
     history.attachReport(addProof(job, command));
     for (Job queued : jobs.listGroupJobs(history.getId())) {
-      if (history.isProven(queued.witness(), reports)) {
+      if (command.proof().linesHash() == null && history.isProven(queued.witness(), reports)) {
         jobs.removeJob(queued);
       }
     }
@@ -173,11 +176,11 @@ final class ReplayTransitions {
     List<Report> related =
         command.inputs() == null
             ? reports.listRelatedReports(summary)
-            : List.of(reports.obtainVariant(summary));
+            : List.of(reports.obtainVariant(summary, command));
     Map<String, Report.ProofSummary> previousProofs = new LinkedHashMap<>();
     related.forEach(report -> previousProofs.put(report.getId(), report.getProof()));
     Report report = command.inputs() == null ? reports.mergeReports(summary) : related.get(0);
-    report.addProof(summary, command.buildFingerprints());
+    report.addProof(summary, command);
     previousProofs.forEach(
         (reportId, previous) -> {
           if (!previous.equals(report.getProof())) {

@@ -11,20 +11,23 @@ import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One harm between one pair of endpoints, however many signatures show it. The reports of a group
- * share a root cause and form one finding.
+ * One harm on one set of lines and pair of endpoints, however many signatures show it. The reports
+ * of a group share a root cause and form one finding.
  */
 @Stored
 public final class Report {
@@ -34,6 +37,15 @@ public final class Report {
 
   /** One contested key of each key pattern, so that a suppression must cover all of them. */
   private final SortedMap<Long, String> contestedKeys = new TreeMap<>();
+
+  /**
+   * The contested keys of all proofs. Past the limit the median is dropped, because a prefix that
+   * covers the least and the greatest key covers all.
+   */
+  private final SortedSet<String> provenKeys = new TreeSet<>();
+
+  /** The hash of the lines to change in the builds of the last run, or null if they are unknown. */
+  private @Nullable Long linesHash;
 
   /** The id of the first report of the group; null in that one. */
   private @Nullable String groupId;
@@ -138,16 +150,25 @@ public final class Report {
 
   /** Returns the hashes of proofs that {@link #addProof} would not store. */
   public List<Long> listRedundantProofs() {
-    return (fixed || benign)
-        ? List.of()
-        : Stream.of(Evidence.PREDICTED, proof.evidence())
-            .distinct()
-            .map(evidence -> proof.diagnosis().hashProof(proof.endpoints(), evidence))
-            .toList();
+    if (fixed || benign || linesHash == null) {
+      return List.of();
+    }
+    List<Long> hashes = new ArrayList<>();
+    Diagnosis shown = proof.diagnosis();
+    for (Severity severity : Severity.values()) {
+      for (Evidence evidence : Evidence.values()) {
+        if (!isStronger(severity, evidence)) {
+          Diagnosis other =
+              new Diagnosis(shown.harm(), severity, "", List.of(), shown.rootCauses());
+          hashes.add(other.hashProof(proof.endpoints(), evidence) + linesHash);
+        }
+      }
+    }
+    return hashes;
   }
 
   public Collection<String> listContestedKeys() {
-    return Collections.unmodifiableCollection(contestedKeys.values());
+    return Stream.concat(contestedKeys.values().stream(), provenKeys.stream()).distinct().toList();
   }
 
   /** Returns the fingerprints, by service, of the builds on which the schedule last ran. */
@@ -211,6 +232,27 @@ public final class Report {
     sharedCauses = intersectCauses(causes);
   }
 
+  boolean hasSameLines(StateCommand.ConfirmJob command) {
+    return linesHash != null && linesHash.equals(command.proof().linesHash());
+  }
+
+  /** Lines move between builds, so they tell two bugs apart only within the same ones. */
+  boolean hasOtherLines(StateCommand.ConfirmJob command) {
+    return linesHash != null
+        && command.proof().linesHash() != null
+        && !hasSameLines(command)
+        && hasSameBuilds(command);
+  }
+
+  private boolean hasSameBuilds(StateCommand.ConfirmJob command) {
+    return command.buildFingerprints().entrySet().stream()
+        .allMatch(
+            build ->
+                buildFingerprints
+                    .getOrDefault(build.getKey(), build.getValue())
+                    .equals(build.getValue()));
+  }
+
   Instant getConfirmedAt() {
     return confirmedAt;
   }
@@ -224,23 +266,34 @@ public final class Report {
    * Adds a proof on the given builds. It becomes the shown one if it reopens the report, is more
    * severe, or is the first that production ran.
    */
-  void addProof(ProofSummary added, Map<String, Long> fingerprints) {
+  void addProof(ProofSummary added, StateCommand.ConfirmJob command) {
     added.diagnosis().resources().stream()
         .findFirst()
         .ifPresent(key -> addContestedKey(added.witness().signature().patternId(), key));
-    int severityOrder = added.diagnosis().severity().compareTo(getSeverity());
+    if (command.proof().linesHash() != null) {
+      added.diagnosis().resources().stream().findFirst().ifPresent(this::addProvenKey);
+    }
+    if (linesHash == null && hasSameBuilds(command)) {
+      linesHash = command.proof().linesHash();
+    }
     if (fixed
         || benign
         || added.equals(proof)
-        || severityOrder > 0
-        || (severityOrder == 0
-            && proof.evidence() == Evidence.PREDICTED
-            && added.evidence() == Evidence.OBSERVED)) {
+        || isStronger(added.diagnosis().severity(), added.evidence())) {
       proof = added;
-      buildFingerprints = new TreeMap<>(fingerprints);
+      buildFingerprints = new TreeMap<>(command.buildFingerprints());
+      linesHash = command.proof().linesHash();
       lateEvidence = "";
       markReproduced(added.provenAt());
     }
+  }
+
+  private boolean isStronger(Severity severity, Evidence evidence) {
+    int severityOrder = severity.compareTo(getSeverity());
+    return severityOrder > 0
+        || (severityOrder == 0
+            && proof.evidence() == Evidence.PREDICTED
+            && evidence == Evidence.OBSERVED);
   }
 
   void mergeReport(Report other) {
@@ -249,11 +302,13 @@ public final class Report {
   }
 
   void recordRerun(StateCommand.ConfirmJob rerun) {
+    linesHash = rerun.proof().linesHash();
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     markReproduced(rerun.at());
   }
 
   void recordRerun(StateCommand.CompleteJob rerun) {
+    linesHash = null;
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
     undecided = verdict instanceof Verdict.Inconclusive;
@@ -298,6 +353,13 @@ public final class Report {
       benign = false;
       announced = false;
       confirmedAt = at;
+    }
+  }
+
+  private void addProvenKey(String key) {
+    provenKeys.add(key);
+    if (provenKeys.size() > MAX_CONTESTED_KEYS) {
+      provenKeys.remove(List.copyOf(provenKeys).get(MAX_CONTESTED_KEYS / 2));
     }
   }
 

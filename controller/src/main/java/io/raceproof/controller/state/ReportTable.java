@@ -49,10 +49,10 @@ public final class ReportTable {
   }
 
   /**
-   * Returns the report with the harm and endpoints of {@code proof} in the oldest group that shares
-   * a root cause with it, creating either.
+   * Returns the report with the harm, endpoints and lines of {@code proof} in the oldest group that
+   * shares a root cause with it, creating either.
    */
-  Report obtainVariant(Report.ProofSummary proof) {
+  Report obtainVariant(Report.ProofSummary proof, StateCommand.ConfirmJob command) {
     List<String> causes = proof.listCauses();
     Report first =
         reports.values().stream()
@@ -73,7 +73,10 @@ public final class ReportTable {
     first.retainCauses(causes);
     List<Report> group = listGroup(first.getId());
     Optional<Report> same =
-        group.stream().filter(report -> report.getProof().isSameVariant(proof)).findFirst();
+        group.stream()
+            .filter(
+                report -> report.getProof().isSameVariant(proof) && !report.hasOtherLines(command))
+            .min(Comparator.comparing(report -> !report.hasSameLines(command)));
     if (same.isPresent() || group.size() == MAX_GROUP_SIZE) {
       return same.orElse(group.get(group.size() - 1));
     }

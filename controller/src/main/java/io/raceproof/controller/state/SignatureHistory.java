@@ -64,10 +64,20 @@ public final class SignatureHistory {
   }
 
   /**
-   * Whether {@code witness} only counts as an occurrence. A new anomaly may still upgrade a
-   * predicted report to observed, or a low one to high.
+   * Whether a report of this signature is open. It stands only for the occurrences that were
+   * replayed: another one may have another caller, key or harm.
    */
-  public boolean isProven(Witness witness, ReportTable reports) {
+  public boolean isReported(ReportTable reports) {
+    return findReport(reports)
+        .filter(report -> report.getState() != FindingState.BENIGN)
+        .isPresent();
+  }
+
+  /**
+   * Whether a release that did not sample reported signatures dropped {@code witness}. Its log
+   * entries must keep that effect, or replicas that start from different snapshots would differ.
+   */
+  boolean isProven(Witness witness, ReportTable reports) {
     return findReport(reports)
         .filter(report -> report.getState() != FindingState.BENIGN)
         .filter(
@@ -117,9 +127,12 @@ public final class SignatureHistory {
   }
 
   /** Returns the priority of {@code witness}, given whether its class is already in the queue. */
-  public Priority getPriority(Witness witness, boolean classQueued) {
+  public Priority getPriority(Witness witness, boolean classQueued, boolean reported) {
     ClassHistory history = getClassHistory(witness);
     boolean first = history.isUntested() && !classQueued;
+    if (reported && !first) {
+      return Priority.RESAMPLE;
+    }
     if (history.witnessClass().isAnomalous() && !history.isUsuallyOrdered()) {
       return first ? Priority.NEW_ANOMALY : Priority.REPEATED_ANOMALY;
     }
@@ -158,6 +171,12 @@ public final class SignatureHistory {
       state = FindingState.INCOMPLETE;
       reason = incomplete.reason();
       conflict = incomplete.conflict();
+    } else if (hasOverflowClass()) {
+      state = FindingState.INCOMPLETE;
+      reason =
+          "evicted (the signature has more than "
+              + MAX_CLASSES
+              + " classes, so the others are only sampled)";
     } else if (benign.isPresent()) {
       state = FindingState.BENIGN;
       reason = benign.get().reason();
@@ -266,6 +285,12 @@ public final class SignatureHistory {
     reportId = report.getId();
     report.addOccurrences(occurrenceCount, identity.firstSeenAt());
     occurrenceCount = 0;
+  }
+
+  private boolean hasOverflowClass() {
+    return classes.size() > MAX_CLASSES
+        && classes.stream()
+            .anyMatch(history -> history.witnessClass().classId() == OVERFLOW_CLASS_ID);
   }
 
   private Optional<ClassHistory> findClass(WitnessClass witnessClass) {

@@ -83,7 +83,13 @@ public sealed interface StateCommand {
   record MarkIncomplete(Witness witness, ConflictSummary conflict, String reason, Instant at)
       implements StateCommand {}
 
-  record EnqueueCandidate(Witness witness, ConflictSummary conflict, BlobId candidate, Instant at)
+  /** {@code samplesReports} is false only in log entries of releases that did not. */
+  record EnqueueCandidate(
+      Witness witness,
+      ConflictSummary conflict,
+      BlobId candidate,
+      Instant at,
+      boolean samplesReports)
       implements StateCommand {}
 
   /** Queues the kept candidates of some signatures. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A proof's blob, and the part of the proof that the state needs.
  *
  * @param minimizedCandidate replaces the job's candidate, unless it is null
+ * @param linesHash see {@link Proof#hashLines}. Null in log entries from before reported signatures
+ *     were sampled
  */
 public record StoredProof(
     BlobId id,
@@ -18,7 +20,8 @@ public record StoredProof(
     Diagnosis diagnosis,
     Evidence evidence,
     List<String> services,
-    List<String> endpoints) {
+    List<String> endpoints,
+    @Nullable Long linesHash) {
   public static StoredProof of(BlobId id, @Nullable BlobId minimizedCandidate, Proof proof) {
     return new StoredProof(
         id,
@@ -26,11 +29,12 @@ public record StoredProof(
         proof.diagnosis(),
         proof.evidence(),
         proof.listServices(),
-        proof.listEndpoints());
+        proof.listEndpoints(),
+        proof.hashLines());
   }
 
   /** Gives a version 1 command the effect that a version 1 snapshot shows. */
   StoredProof withoutEndpoints() {
-    return new StoredProof(id, minimizedCandidate, diagnosis, evidence, services, List.of());
+    return new StoredProof(id, minimizedCandidate, diagnosis, evidence, services, List.of(), null);
   }
 }

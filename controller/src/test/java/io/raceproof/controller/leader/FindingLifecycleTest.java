@@ -133,15 +133,13 @@ class FindingLifecycleTest {
   }
 
   @Test
-  void confirmedSignatureOnlyCountsOccurrences() throws IOException {
+  void confirmedClassOnlyCountsOccurrencesUntilItIsDue() throws IOException {
     Witness witness = createAnomaly(1);
     leader.offerWitness(witness);
-    leader.submitWitness(witness);
-    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.replayWitness(witness, createConfirmed("a"));
 
     assertThat(leader.leaseJob()).isNull();
-    assertThat(leader.offerWitness(Samples.createWitness(1, 99, Anomaly.SHARED_CHECK)).accepted())
-        .isFalse();
+    assertThat(leader.offerWitness(createAnomaly(1)).accepted()).isFalse();
     assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(2);
   }
 

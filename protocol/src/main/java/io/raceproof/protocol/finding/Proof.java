@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.StartupCalls;
@@ -110,9 +111,20 @@ public record Proof(
         .toList();
   }
 
-  /** See {@link Diagnosis#hashProof}. */
+  /** Returns a hash of the set of lines to change, or 0 if the proof names none. */
+  public long hashLines() {
+    return explanation == null
+        ? 0
+        : explanation.sites().stream()
+            .map(site -> site.service() + " " + site.frames())
+            .distinct()
+            .mapToLong(Hashing::hashText)
+            .sum();
+  }
+
+  /** Adds {@link #hashLines} to {@link Diagnosis#hashProof}. */
   public long hashFinding() {
-    return diagnosis.hashProof(listEndpoints(), evidence);
+    return diagnosis.hashProof(listEndpoints(), evidence) + hashLines();
   }
 
   /** Returns the services that ran, starting with those whose steps are part of the harm. */
