@@ -22,6 +22,7 @@ import io.raceproof.oracle.harm.LostWrites;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
+import io.raceproof.oracle.harm.SplitClaims;
 import io.raceproof.oracle.harm.SupersededRecords;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
@@ -298,7 +299,9 @@ public final class HarmOracle {
             ? null
             : found.doubt() != null || found.kind() == Violation.Kind.BROKEN_INVARIANT
                 ? found.doubt()
-                : new Compensations(comparison).addDoubt(found).doubt();
+                : new Compensations(comparison)
+                    .addDoubt(new SplitClaims(comparison).addDoubt(found))
+                    .doubt();
     if (doubt != null) {
       return doubt;
     }
@@ -325,7 +328,7 @@ public final class HarmOracle {
           found.summary()
               + ", but "
               + Phrases.describeSite(job.get())
-              + " may repair that and did not reach the key in the sandbox",
+              + " may repair that, and one run of it in the sandbox did not show whether it does",
           Remedies.declareCell(comparison, found.cells().get(0)));
     }
     harmedCells.put(comparison.getSuspect().getSubject(), found.cells());

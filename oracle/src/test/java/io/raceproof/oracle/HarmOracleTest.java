@@ -33,7 +33,8 @@ class HarmOracleTest {
             NoiseScenarios.streamAll(),
             RepeatScenarios.streamAll(),
             FailureScenarios.streamAll(),
-            AllocationScenarios.streamAll())
+            AllocationScenarios.streamAll(),
+            SplitScenarios.streamAll())
         .flatMap(Function.identity());
   }
 

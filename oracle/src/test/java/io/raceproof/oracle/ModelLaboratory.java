@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -111,6 +112,13 @@ final class ModelLaboratory implements Laboratory {
   void setPage(String key, Function<ModelClient, String> handler) {
     readers.put(
         ModelStore.toResource(key), List.of(createReader(ModelScenario.PAGE_PREFIX, handler)));
+  }
+
+  /** Makes {@code handler} the only reader of {@code key}, as a job that runs every second. */
+  void setJob(String key, Function<ModelClient, String> handler) {
+    readers.put(
+        ModelStore.toResource(key),
+        List.of(new Reader(createReader("/job", handler).trace(), Duration.ofSeconds(1))));
   }
 
   private Reader createReader(String uriPrefix, Function<ModelClient, String> handler) {

@@ -3,6 +3,7 @@ package io.raceproof.oracle.consequence;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
@@ -212,37 +213,79 @@ public record Healing(Comparison comparison) {
   }
 
   /**
-   * Finds a job that may be due and writes keys like that of {@code cell}, but did not reach that
-   * key in the sandbox.
+   * Finds a job that may be due and may repair the key of {@code cell}, but did not reach that key
+   * or finish with it in the sandbox.
    */
   public Optional<Site> findUntestedJob(Cell cell) {
     Probes probes = new Probes(comparison);
     Resource key = comparison.findConcreteKey(cell);
     return probes.listReaders(cell).stream()
+        .filter(reader -> isDue(reader.period()))
         .filter(
             reader ->
-                isDue(reader.period())
-                    && reader.trace().events().stream()
-                        .flatMap(event -> event.accesses().stream())
-                        .anyMatch(
-                            access ->
-                                access.type().isWrite()
-                                    && comparison.haveSamePattern(
-                                        access.resource().withoutField(), key)))
+                comparesWithSource(reader, key)
+                    || (hasAccess(reader, AccessType::isWrite, key)
+                        && !causesDifference(reader, cell)))
         .filter(
             reader ->
-                reader.trace().events().stream()
-                    .noneMatch(
-                        event ->
-                            comparison
-                                .getSuspect()
-                                .streamWrites(cell)
-                                .anyMatch(
-                                    write -> write.getFrames().equals(event.site().frames()))))
-        .filter(reader -> probes.bindReader(reader, cell).isEmpty())
+                probes
+                    .bindReader(reader, cell)
+                    .map(job -> comparesWithSource(reader, key) && noticesDifference(job))
+                    .orElse(true))
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .map(Event::site)
         .findFirst();
+  }
+
+  private boolean causesDifference(Reader job, Cell cell) {
+    return job.trace().events().stream()
+        .anyMatch(
+            event ->
+                comparison
+                    .getSuspect()
+                    .streamWrites(cell)
+                    .anyMatch(write -> write.getFrames().equals(event.site().frames())));
+  }
+
+  /**
+   * A job that repairs a copy writes only after a drift, which its example need not show. It leaves
+   * the source as it is, so its next run also repairs a drift that it has caused itself.
+   */
+  private boolean comparesWithSource(Reader job, Resource key) {
+    return hasAccess(job, AccessType::isRead, key)
+        && comparison
+            .getSuspect()
+            .streamAccesses()
+            .filter(write -> write.isWrite() && !comparison.haveSamePattern(write.getKey(), key))
+            .map(StepAccess::getKey)
+            .anyMatch(
+                source ->
+                    hasAccess(job, AccessType::isRead, source)
+                        && !hasAccess(job, AccessType::isWrite, source));
+  }
+
+  private boolean hasAccess(Reader reader, Predicate<AccessType> typeFilter, Resource key) {
+    return reader.trace().events().stream()
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(
+            access ->
+                typeFilter.test(access.type())
+                    && comparison.haveSamePattern(access.resource().withoutField(), key));
+  }
+
+  /** Whether {@code job} acts only after the suspect run, and so may repair in a later run. */
+  private boolean noticesDifference(Probes.BoundProbe job) {
+    return comparison
+        .streamFullRuns()
+        .allMatch(
+            serial ->
+                new Probes(comparison)
+                    .haveOtherResults(
+                        job,
+                        getSuspectExperiment(),
+                        serial.toExperiment(),
+                        (actual, expected) ->
+                            expected.getBehavior(0).omitsActionOf(actual.getBehavior(0))));
   }
 
   /** The job must remove the key's differences without moving them to another cell. */
@@ -324,14 +367,20 @@ public record Healing(Comparison comparison) {
                                 || readsByStaleValue(actual, expected, cell)
                                 || (!probe.own() && hasSurplus(cell)))
                     .filter(
-                        actual ->
-                            restoresCell(actual, expected, cell)
-                                || probes.haveOtherResults(
-                                    probe,
-                                    getSuspectExperiment(),
-                                    Experiment.of(Subject.SEED),
-                                    Probes::haveOtherAnswers)))
+                        actual -> restoresCell(actual, expected, cell) || showsActorsWork(probe)))
         .isPresent();
+  }
+
+  /** A reader that answers the same whatever the actors did says nothing of their result. */
+  private boolean showsActorsWork(Probes.BoundProbe probe) {
+    return Stream.concat(
+            Stream.of(Experiment.of(Subject.SEED)),
+            comparison.streamActors().map(actor -> comparison.getSoloRun(actor).toExperiment()))
+        .anyMatch(
+            partial ->
+                new Probes(comparison)
+                    .haveOtherResults(
+                        probe, getSuspectExperiment(), partial, Probes::haveOtherAnswers));
   }
 
   /**
@@ -417,7 +466,7 @@ public record Healing(Comparison comparison) {
                     .anyMatch(
                         other ->
                             other.getKey().equals(cell.getKey())
-                                && argument.first().equals(suspect.getValue(other))));
+                                && suspect.collectWords(other).contains(argument.first())));
   }
 
   private static List<String> listReads(Observation run) {

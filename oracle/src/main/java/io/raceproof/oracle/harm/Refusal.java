@@ -235,6 +235,7 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
   boolean prevents(Cell cell) {
     return comparison.getSuspect().streamWrites(cell).anyMatch(this::isOmitted)
         || (comparison.getSuspect().isWrittenBy(cell, actor)
+            && !isOverwrittenRegardless(cell)
             && listCheckedCells().stream()
                 .allMatch(
                     checked ->
@@ -305,6 +306,18 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                     && Stream.of(before, comparison.getSuspect())
                         .flatMap(Observation::streamAccesses)
                         .noneMatch(other -> other.isWrite() && other.overlaps(write)));
+  }
+
+  /** Whether {@code cell} has a lost update of its own, as beside a cache fill that is skipped. */
+  private boolean isOverwrittenRegardless(Cell cell) {
+    return listCheckedCells().stream().noneMatch(cell::hasSameLocation)
+        && serial.isWrittenBy(cell, actor)
+        && comparison.getSuspect().streamWrites(cell).noneMatch(StepAccess::isAddition)
+        && comparison
+            .getSuspect()
+            .streamAccesses(cell)
+            .anyMatch(
+                read -> read.getType() == AccessType.READ && comparison.getGraph().isStale(read));
   }
 
   private boolean isOmitted(StepAccess write) {

@@ -204,7 +204,11 @@ public record WriteCycles(Comparison comparison) {
                   writes.stream()
                       .filter(later -> later.index() > write.index() && !later.isAddition())
                       .findFirst());
-      if (foreign.isEmpty() || !comparison.areAllUnaware()) {
+      // Two atomic updates each build on what they find, so the second reads nothing back.
+      boolean updatesTwice =
+          read.getType() == AccessType.UPDATE
+              && own.filter(write -> write.getType() == AccessType.UPDATE).isPresent();
+      if (foreign.isEmpty() || updatesTwice || !comparison.areAllUnaware()) {
         continue;
       }
       List<Cell> cells =

@@ -1,0 +1,98 @@
+package io.raceproof.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.config.Declarations;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stored form that no serial order has is a harm only if its reader answers wrongly. */
+class RecoveringReaderTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAnOldSnapshotUnlessItsReaderAppliesTheLaterEntries(boolean appliesLog) {
+    boolean reported =
+        isReported(
+            Map.of("version:a7", "1", "snapshot:a7", "1/10"),
+            (client, argument) -> {
+              client.increment("version:a7", 1);
+              long version = client.getNumber("version:a7");
+              client.set("snapshot:a7", version + "/" + 10 * version);
+            },
+            "snapshot:a7",
+            client -> {
+              String[] snapshot = client.get("snapshot:a7").split("/", -1);
+              if (!appliesLog) {
+                return snapshot[1];
+              }
+              client.get("entries:a7:" + snapshot[0]);
+              long entryCount = client.getNumber("version:a7") - Long.parseLong(snapshot[0]);
+              return Long.toString(Long.parseLong(snapshot[1]) + 10 * entryCount);
+            });
+
+    assertThat(reported).isEqualTo(!appliesLog);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAStaleIndexEntryUnlessItsReaderVerifiesIt(boolean verifies) {
+    Function<String, Function<ModelClient, String>> pages =
+        state ->
+            client ->
+                Boolean.toString(
+                    client.get("index:a7:" + state) != null
+                        && (!verifies || state.equals(client.get("state:a7"))));
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("state:a7", "11", "index:a7:11", "a7"),
+            (client, state) -> {
+              client.delete("index:a7:" + client.get("state:a7"));
+              client.set("state:a7", state);
+              client.set("index:a7:" + state, "a7");
+            });
+    List.of("22", "33")
+        .forEach(state -> laboratory.setPage("index:a7:" + state, pages.apply(state)));
+
+    assertThat(isReported(laboratory)).isEqualTo(!verifies);
+  }
+
+  private static boolean isReported(
+      Map<String, String> seed,
+      BiConsumer<ModelClient, String> writer,
+      String key,
+      Function<ModelClient, String> page) {
+    ModelLaboratory laboratory = createLaboratory(seed, writer);
+    laboratory.setPage(key, page);
+    return isReported(laboratory);
+  }
+
+  private static ModelLaboratory createLaboratory(
+      Map<String, String> seed, BiConsumer<ModelClient, String> writer) {
+    return new ModelLaboratory(
+        seed,
+        Stream.of("22", "33")
+            .map(
+                argument ->
+                    new ModelScenario.Request(
+                        "/change?account=a7&argument=" + argument,
+                        client -> {
+                          writer.accept(client, argument);
+                          return "ok";
+                        }))
+            .toList(),
+        false);
+  }
+
+  private static boolean isReported(ModelLaboratory laboratory) {
+    HarmOracle oracle =
+        new HarmOracle(laboratory.createTrial(false), Declarations.NONE, laboratory);
+    return laboratory.listInterleavings(List.of()).stream()
+        .map(oracle::judgeRun)
+        .anyMatch(Judgment.Harmful.class::isInstance);
+  }
+}
