@@ -1,5 +1,6 @@
 package io.raceproof.collector;
 
+import io.raceproof.collector.example.ExampleRepair;
 import io.raceproof.collector.example.ExampleService;
 import io.raceproof.collector.io.DataServer;
 import io.raceproof.collector.io.EventLoopScheduler;
@@ -13,6 +14,8 @@ import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.ExampleHolder;
+import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.OperationQuery;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running collector, on real sockets, files and threads. Thread-safe. */
@@ -39,6 +43,7 @@ public final class Collector implements OperationSource, Closeable {
 
   private volatile @Nullable ExampleService examples;
   private volatile BooleanSupplier readiness = () -> false;
+  private volatile @Nullable CollectorNode startedNode;
 
   private Collector(FileDisk disk) {
     this.disk = disk;
@@ -76,6 +81,18 @@ public final class Collector implements OperationSource, Closeable {
     return Objects.requireNonNull(examples);
   }
 
+  /**
+   * Returns the repair of this collector's examples, which the caller must run. From now on,
+   * readiness and drains wait for it.
+   */
+  public ExampleRepair createExampleRepair(Member self, Function<Member, ExampleHolder> holders) {
+    CollectorNode node = Objects.requireNonNull(startedNode);
+    ExampleRepair repair = new ExampleRepair(self, getExamples(), node::getMap, holders);
+    node.setExamplesDrained(repair::isDrained);
+    readiness = () -> node.isReady() && repair.isRecovered();
+    return repair;
+  }
+
   /** See {@link CollectorNode#isReady}. */
   public boolean isReady() {
     return readiness.getAsBoolean();
@@ -107,6 +124,7 @@ public final class Collector implements OperationSource, Closeable {
     lookups = node.getLookupClient();
     node.startTimers();
     readiness = node::isReady;
+    startedNode = node;
   }
 
   private Worker createWorker(String name) {

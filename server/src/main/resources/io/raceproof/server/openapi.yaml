@@ -209,7 +209,7 @@ components:
         pid: *count
         api: {type: string}
         data_address: {type: string}
-        state: {enum: [up, slow, ejected, draining, drained, down]}
+        state: {enum: [up, slow, ejected, draining, drained, down, unknown]}
         leader: {type: boolean}
         partition_count: *count
         isolation: {type: [string, "null"]}

@@ -4,19 +4,31 @@
   const TIMEOUT_MILLIS = 15000;
   const summary = document.getElementById('coverage-summary');
 
+  class StatusError extends Error {}
+
   async function refreshElements() {
     const response = await fetch(`${location.origin}/coverage`, {signal: AbortSignal.timeout(TIMEOUT_MILLIS)});
     if (!response.ok) {
-      throw new Error(`HTTP status ${response.status}`);
+      throw new StatusError(`HTTP status ${response.status}`);
     }
     const page = new DOMParser().parseFromString(await response.text(), 'text/html');
     const selection = getSelection();
+    let hasStaleElement = false;
     for (const element of document.querySelectorAll('.live')) {
       const replacement = page.getElementById(element.id);
       const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
-      if (!isSelected && !element.isEqualNode(replacement)) {
+      if (element.isEqualNode(replacement)) {
+        continue;
+      }
+      if (isSelected && element !== summary) {
+        hasStaleElement = true;
+      } else {
         element.replaceChildren(...replacement.childNodes);
       }
+    }
+    if (hasStaleElement) {
+      summary.firstChild.className = 'warning';
+      summary.firstChild.append(' The selected part of this page is out of date; clear the selection to update it.');
     }
   }
 
@@ -26,8 +38,9 @@
         await refreshElements();
       }
     } catch (error) {
+      const subject = error instanceof StatusError ? 'the cluster' : `the node at ${location.host}`;
       summary.firstChild.className = 'warning';
-      summary.firstChild.textContent = `This page is out of date: the cluster does not answer (${error.message}).`;
+      summary.firstChild.textContent = `This page is out of date: ${subject} does not answer (${error.message}).`;
     }
     setTimeout(pollCoverage, INTERVAL_MILLIS);
   }

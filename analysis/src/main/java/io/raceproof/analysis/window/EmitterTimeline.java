@@ -33,6 +33,12 @@ final class EmitterTimeline {
   /** The events without any access after which a service counts as stateless. */
   private static final int MIN_STATELESS_EVENT_COUNT = 100;
 
+  /**
+   * How long windows wait for an emitter that is not on the roster. A running one is registered by
+   * its collector, and an old log may hold the batches of one that left the roster long ago.
+   */
+  private static final long UNREGISTERED_TIMEOUT_MICROS = 300_000_000;
+
   private final long emitterId;
   private final ReceivedBatches batches;
   private final DefectList gaps = new DefectList();
@@ -172,6 +178,9 @@ final class EmitterTimeline {
           endMicros == Long.MAX_VALUE
               ? "has not sealed this time"
               : "ended without sealing, so an unknown number of events is lost";
+      if (rosterEntry == null) {
+        endMicros = getLastReceivedMicros() + UNREGISTERED_TIMEOUT_MICROS;
+      }
       addUnknownRange(
           defects, createEvidence(Cause.UNSEALED, nextSequence, -1, detail), seal, endMicros);
     }

@@ -48,6 +48,16 @@ class SealAggregatorTest {
   }
 
   @Test
+  void unregisteredEmitterOfAnOldLogDoesNotBlockNewWindows() {
+    SealAggregator withoutRoster = new SealAggregator(15 * SECOND);
+    withoutRoster.addReceipt(createReceipt(0));
+    withoutRoster.confirmRoster(720 * SECOND);
+
+    assertThat(withoutRoster.getCoverage(150 * SECOND, 720 * SECOND).defects()).isNotEmpty();
+    assertThat(withoutRoster.getCoverage(700 * SECOND, 720 * SECOND).defects()).isEmpty();
+  }
+
+  @Test
   void missingBatchHoldsItsPatternsOpenUntilTheDeadline() {
     addBatches(0, 3);
     addBatches(5, 29);

@@ -23,15 +23,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the lookups of accepted witnesses and submits their candidates until the controller has
  * stored them. Confined to the collector's thread.
+ *
+ * <p>The fetched events exceed a budget by at most one candidate. A job that does not fit discards
+ * its events and fetches them again later.
  */
 final class CandidateAssembler {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateAssembler.class);
   private static final int MAX_LOOKUP_COUNT = 8;
+  private static final long BUDGET_BYTES = 32 << 20;
   private static final long MAX_RETRY_MICROS = 2_000_000;
 
   private static final class Job {
-    final CandidateAssembly assembly;
+    CandidateAssembly assembly;
     final long acceptedMicros;
+    long heldBytes;
     long earliestMicros;
     long nextLookupMicros;
     boolean busy;
@@ -76,6 +81,9 @@ final class CandidateAssembler {
   }
 
   void startLookups() {
+    if (countHeldBytes() > BUDGET_BYTES) {
+      return;
+    }
     long now = platform.scheduler().getMonotonicMicros();
     WindowView view = views.get();
     jobs.stream()
@@ -96,14 +104,40 @@ final class CandidateAssembler {
     lookups.startLookup(
         keys,
         result -> {
-          job.assembly.addResult(result);
-          handleResult(job, view, Stream.concat(searched.stream(), keys.stream()).toList());
+          if (countHeldBytes() - job.heldBytes > BUDGET_BYTES) {
+            discardEvents(job);
+            job.busy = false;
+            return;
+          }
+          boolean covered = job.assembly.addResult(keys, result);
+          job.heldBytes = job.assembly.getByteCount();
+          handleResult(
+              job,
+              view,
+              covered ? Stream.concat(searched.stream(), keys.stream()).toList() : searched);
         },
-        () -> job.busy = false);
+        () -> suspendJob(job));
+  }
+
+  private long countHeldBytes() {
+    return jobs.stream().mapToLong(job -> job.heldBytes).sum();
+  }
+
+  /** Waiting jobs keep at most half of the budget, so that they cannot block the others. */
+  private void suspendJob(Job job) {
+    job.busy = false;
+    if (countHeldBytes() > BUDGET_BYTES / 2) {
+      discardEvents(job);
+    }
+  }
+
+  private static void discardEvents(Job job) {
+    job.assembly = job.assembly.withoutEvents();
+    job.heldBytes = 0;
   }
 
   private void handleResult(Job job, WindowView view, List<LookupKey> searched) {
-    job.earliestMicros = job.assembly.getEarliestMicros();
+    job.earliestMicros = Math.min(job.earliestMicros, job.assembly.getEarliestMicros());
     if (!job.assembly.listUncoveredKeys(searched).isEmpty()) {
       startLookup(job, view, searched);
       return;
@@ -111,7 +145,7 @@ final class CandidateAssembler {
     Candidate candidate = job.assembly.findCandidate(view);
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
-      job.busy = false;
+      suspendJob(job);
       job.nextLookupMicros =
           now + Math.min(MAX_RETRY_MICROS, 100_000 + (now - job.acceptedMicros) / 3);
     } else {

@@ -8,6 +8,7 @@ import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.ArrayList;
@@ -29,12 +30,21 @@ final class CandidateAssembly {
   /** How long a delivery, an abandoned callee or a related trace is waited for. None may exist. */
   private static final long OPTIONAL_TIMEOUT_MICROS = 5_000_000;
 
+  /** Beyond this size, the Base64 of the traces would exceed the limit of a stored candidate. */
+  private static final long MAX_BYTES = CompressedJson.MAX_DECOMPRESSED_BYTES / 4 * 3;
+
+  /** A larger related trace is omitted. */
+  private static final long MAX_RELATED_BYTES = 4 << 20;
+
   private final WitnessOffer offer;
   private final CollectorSettings settings;
   private final TraceClosure closure;
 
   private final Set<Long> wholeTraceIds = new HashSet<>();
   private final Set<MissingEvidence> lookupEvidence = new LinkedHashSet<>();
+
+  /** Whether each optional key has a lookup of its own, so that its failure costs nothing else. */
+  private boolean separatesOptionalKeys;
 
   CandidateAssembly(WitnessOffer offer, CollectorSettings settings) {
     this.offer = offer;
@@ -44,6 +54,17 @@ final class CandidateAssembly {
 
   WitnessOffer getOffer() {
     return offer;
+  }
+
+  long getByteCount() {
+    return closure.getByteCount();
+  }
+
+  /** Returns an assembly of the same witness that has fetched nothing. */
+  CandidateAssembly withoutEvents() {
+    CandidateAssembly empty = new CandidateAssembly(offer, settings);
+    empty.separatesOptionalKeys = separatesOptionalKeys;
+    return empty;
   }
 
   long getEarliestMicros() {
@@ -75,20 +96,52 @@ final class CandidateAssembly {
     return keys;
   }
 
-  void addResult(LookupResult result) {
+  /** Returns false if {@code keys} must be looked up again. */
+  boolean addResult(List<LookupKey> keys, LookupResult result) {
+    if (!keys.stream().allMatch(this::isRequired)
+        && (!result.missingEvidence().isEmpty()
+            || LookupResult.countBytes(result.events()) > MAX_RELATED_BYTES)) {
+      boolean onlyOptional = separatesOptionalKeys;
+      separatesOptionalKeys = true;
+      return onlyOptional;
+    }
     lookupEvidence.addAll(result.missingEvidence());
     closure.addEvents(result.events());
+    if (getByteCount() > MAX_BYTES) {
+      lookupEvidence.add(
+          new MissingEvidence(
+              MissingEvidence.Cause.PARTIAL_TRACE,
+              0,
+              -1,
+              -1,
+              "the traces exceed the limit of " + MAX_BYTES + " bytes"));
+    }
+    return true;
+  }
+
+  private boolean isRequired(LookupKey key) {
+    return key.kind() == LookupKey.Kind.TRACE
+        ? closure.listRequiredTraces().stream().anyMatch(trace -> trace.traceId() == key.id())
+        : closure.getLinks().stream().anyMatch(link -> link.messageId() == key.id());
   }
 
   /** Returns the keys that the results so far have revealed and {@code searched} does not cover. */
   List<LookupKey> listUncoveredKeys(List<LookupKey> searched) {
-    return listKeys().stream()
-        .filter(
-            key ->
-                searched.stream()
-                    .noneMatch(
-                        other -> other.id() == key.id() && other.fromMicros() <= key.fromMicros()))
-        .toList();
+    List<LookupKey> keys =
+        listKeys().stream()
+            .filter(key -> getByteCount() <= MAX_BYTES)
+            .filter(
+                key ->
+                    searched.stream()
+                        .noneMatch(
+                            other ->
+                                other.id() == key.id() && other.fromMicros() <= key.fromMicros()))
+            .toList();
+    if (!separatesOptionalKeys) {
+      return keys;
+    }
+    List<LookupKey> required = keys.stream().filter(this::isRequired).toList();
+    return required.isEmpty() ? keys.stream().limit(1).toList() : required;
   }
 
   /** Whether a lookup that begins under {@code view} could complete the candidate. */

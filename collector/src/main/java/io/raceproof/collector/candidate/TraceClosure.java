@@ -1,6 +1,7 @@
 package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.trace.CopiedRequests;
+import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -49,6 +50,8 @@ final class TraceClosure {
   private final Set<String> omissions = new LinkedHashSet<>();
   private Witness witness;
 
+  private long byteCount;
+
   TraceClosure(Witness witness) {
     offeredWitness = witness;
     this.witness = witness;
@@ -83,6 +86,7 @@ final class TraceClosure {
               .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())
               .putIfAbsent(event.getPath(), event)
           == null) {
+        byteCount += LookupResult.countBytes(List.of(event));
         event
             .messages()
             .forEach(
@@ -111,6 +115,10 @@ final class TraceClosure {
   /** Describes what the limits exclude from the closure. */
   List<String> listOmissions() {
     return List.copyOf(omissions);
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   List<Link> getLinks() {

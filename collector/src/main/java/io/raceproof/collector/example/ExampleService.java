@@ -1,11 +1,13 @@
 package io.raceproof.collector.example;
 
 import io.raceproof.collector.candidate.TraceCompleteness;
+import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.Batch;
+import io.raceproof.protocol.cluster.ExampleHolder;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.codec.FormatException;
@@ -41,12 +43,13 @@ import org.slf4j.LoggerFactory;
  * #observeBatch} runs on the collector's thread; the methods of {@link ExampleSource} run on any
  * other.
  */
-public final class ExampleService implements ExampleSource {
+public final class ExampleService implements ExampleHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExampleService.class);
   private static final long MAX_STORED_BYTES = 256L << 20;
   private static final int MAX_PENDING_COUNT = 4096;
   private static final int MAX_TRACES_PER_FETCH = 16;
   private static final int MAX_RECENT_TRACE_COUNT = 128;
+  private static final long MAX_RECENT_TRACE_BYTES = 32 << 20;
   private static final long FETCH_INTERVAL_MICROS = 250_000;
   private static final long SAME_KEY_TIMEOUT_MILLIS = 500;
 
@@ -75,6 +78,9 @@ public final class ExampleService implements ExampleSource {
 
   private final Map<Long, Long> firstMainTraceIds = new HashMap<>();
   private boolean fetching;
+
+  /** A queued update holds its traces, so no fetch starts meanwhile. */
+  private int queuedUpdateCount;
 
   /**
    * Loads the examples in {@code directory}, which blocks.
@@ -135,6 +141,16 @@ public final class ExampleService implements ExampleSource {
     return store.readTraces(traceId);
   }
 
+  @Override
+  public List<Example> listStoredExamples() {
+    return store.listStoredExamples();
+  }
+
+  /** Stores a peer's {@code examples}, which all name the first of {@code traces}. Blocks. */
+  void storeCopy(List<Example> examples, List<Trace> traces) throws IOException {
+    store.storeExamples(examples, traces);
+  }
+
   /** Returns the sites that were added or improved since {@code cursor}. */
   public ReaderRegistry.SitePage listSites(long cursor) {
     return store.listSites(cursor);
@@ -170,7 +186,13 @@ public final class ExampleService implements ExampleSource {
   private void addRecentTraces(long traceId, List<Trace> traces) {
     synchronized (recentTraces) {
       recentTraces.put(traceId, traces);
-      if (recentTraces.size() > MAX_RECENT_TRACE_COUNT) {
+      while (recentTraces.size() > MAX_RECENT_TRACE_COUNT
+          || (recentTraces.size() > 1
+              && recentTraces.values().stream()
+                      .flatMap(List::stream)
+                      .mapToLong(trace -> LookupResult.countBytes(trace.events()))
+                      .sum()
+                  > MAX_RECENT_TRACE_BYTES)) {
         recentTraces.remove(recentTraces.keySet().iterator().next());
       }
     }
@@ -191,6 +213,7 @@ public final class ExampleService implements ExampleSource {
     List<Pending> due = new ArrayList<>();
     Map<Long, Long> startMicrosByTrace = new HashMap<>();
     while (!fetching
+        && queuedUpdateCount == 0
         && startMicrosByTrace.size() < MAX_TRACES_PER_FETCH
         && !pending.isEmpty()
         && pending.element().dueMicros <= scheduler.getMonotonicMicros()) {
@@ -281,13 +304,17 @@ public final class ExampleService implements ExampleSource {
   }
 
   private void updateStore(PeriodicTask.Action update) {
+    queuedUpdateCount++;
     worker.submitTask(
         () -> {
           update.run();
           return true;
         },
-        done -> {},
-        failure -> LOGGER.warn("Cannot update the example traces: {}", failure.toString()));
+        done -> queuedUpdateCount--,
+        failure -> {
+          queuedUpdateCount--;
+          LOGGER.warn("Cannot update the example traces: {}", failure.toString());
+        });
   }
 
   private static boolean areWhole(List<Trace> traces) {

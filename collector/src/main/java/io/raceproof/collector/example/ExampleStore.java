@@ -6,6 +6,7 @@ import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.KeyTemplate;
@@ -109,6 +110,12 @@ final class ExampleStore {
         examples.stream().map(example -> example.site().keys()).collect(Collectors.toSet());
     List<ExampleSource.Example> generalized =
         examples.stream().map(example -> generalizeKeys(example, used)).toList();
+    storeExamples(generalized, traces);
+  }
+
+  /** Like {@link #addExamples}, for {@code generalized} examples whose key templates are final. */
+  synchronized void storeExamples(List<ExampleSource.Example> generalized, List<Trace> traces)
+      throws IOException {
     if (generalized.stream().anyMatch(this::isBest)) {
       long traceId = traces.get(0).traceId();
       // A delivery's trace is also the example of its queue, which only its publisher's trace
@@ -124,6 +131,8 @@ final class ExampleStore {
                   Stream.concat(earlier, generalized.stream()).distinct().toList(),
                   traces));
       PrivateFiles.writeFile(getFile(traceId), content);
+      Directories.forcePath(getFile(traceId));
+      Directories.forcePath(directory);
       indexFile(generalized, content.length);
       evictExamples();
     }
@@ -134,6 +143,10 @@ final class ExampleStore {
         .map(Entry::example)
         .filter(example -> example.site().usesAny(keys))
         .toList();
+  }
+
+  synchronized List<ExampleSource.Example> listStoredExamples() {
+    return streamEntries().map(Entry::example).toList();
   }
 
   synchronized ReaderRegistry.SitePage listSites(long cursor) {
@@ -152,9 +165,18 @@ final class ExampleStore {
     try {
       return CompressedJson.decodeValue(Files.readAllBytes(getFile(traceId)), ExampleFile.class)
           .traces;
-    } catch (NoSuchFileException replaced) {
+    } catch (NoSuchFileException | FormatException unreadable) {
+      // Unless it was just replaced, this makes a peer's copy or new traffic restore the example.
+      removeUnreadable(traceId);
       return List.of();
     }
+  }
+
+  private synchronized void removeUnreadable(long traceId) throws IOException {
+    for (List<Entry> entries : entriesBySite.values()) {
+      removeEntries(entries, entry -> entry.example.traceId() == traceId);
+    }
+    entriesBySite.values().removeIf(List::isEmpty);
   }
 
   /**
@@ -239,10 +261,19 @@ final class ExampleStore {
   }
 
   private void evictExamples() throws IOException {
+    // Only a restart of its service replaces a start-up call, so those are evicted last.
+    evictSites(entry -> !entry.site().store().equals(StartupCalls.STORE));
+    evictSites(entry -> true);
+  }
+
+  private void evictSites(Predicate<Entry> isEvictable) throws IOException {
     Iterator<List<Entry>> sites = entriesBySite.values().iterator();
-    while (storedBytes > maxBytes || entriesBySite.size() > MAX_SITE_COUNT) {
-      removeEntries(sites.next(), entry -> true);
-      sites.remove();
+    while ((storedBytes > maxBytes || entriesBySite.size() > MAX_SITE_COUNT) && sites.hasNext()) {
+      List<Entry> entries = sites.next();
+      removeEntries(entries, isEvictable);
+      if (entries.isEmpty()) {
+        sites.remove();
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.wire.Frame;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,6 +140,10 @@ public final class Ingestor {
                 .map(emitter -> emitter.origin().emitterId())
                 .collect(Collectors.toSet()));
     return Map.copyOf(acknowledgedByEmitter);
+  }
+
+  public Collection<EmitterRegistration> listEmitters() {
+    return List.copyOf(emitters.values());
   }
 
   public int getConnectionCount() {

@@ -20,6 +20,10 @@ final class SamplingPolicy {
   private static final long MAX_LAG_MICROS = 5_000_000;
   private static final long LAG_HOLD_MICROS = 2_500_000;
   private static final long BACKLOG_MICROS = 1_000_000;
+
+  /** Outlasts a pause, during which the thread is idle. */
+  private static final long SATURATION_HOLD_MICROS = 30_000_000;
+
   private static final long RECOVERY_MICROS = 8_000_000;
   private static final long LEASE_MICROS = 1_300_000;
   private static final long SLICE_MICROS = 10_000_000;
@@ -40,6 +44,7 @@ final class SamplingPolicy {
   private long laggingUntilMicros;
 
   private long oldTrafficUntilMicros;
+  private long saturatedUntilMicros;
   private long lastNormalLoadMicros;
   private long requestedUntilMicros;
   private Frame.Sampling frame = Frame.Sampling.NONE;
@@ -120,7 +125,12 @@ final class SamplingPolicy {
             && now - lastNormalLoadMicros
                 > (now < recoveringUntilMicros ? LATE_MICROS : MAX_LAG_MICROS)
             && now < laggingUntilMicros;
-    if (totalAgeMicros > (double) MAX_LAG_MICROS * arrivedEventCount) {
+    if (threadDelayMicros > 0) {
+      saturatedUntilMicros = now + SATURATION_HOLD_MICROS;
+    }
+    // With an idle thread, the delay lies in the emitters' own links, and a pause would not help.
+    if (now < saturatedUntilMicros
+        && totalAgeMicros > (double) MAX_LAG_MICROS * arrivedEventCount) {
       oldTrafficUntilMicros = now + BACKLOG_MICROS;
     }
     arrivedEventCount = 0;

@@ -28,6 +28,7 @@ public final class DataServer {
       SocketPeerNetwork network)
       throws IOException {
     DataPort port = options.dataPort();
+    FrameBudget budget = new FrameBudget(options.settings().memoryBytes() / 8);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(scheduler.getEventLoop())
@@ -48,7 +49,7 @@ public final class DataServer {
                         .pipeline()
                         .addLast(
                             new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
-                            new InboundConnection(channel, options, node, network));
+                            new InboundConnection(channel, options, node, network, budget));
                   }
                 })
             .bind(port.bindAddress())

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk, Closeable {
   private static final String SUFFIX = ".segment";
+  private static final String ROSTER_UPDATES_FILE = "roster-updates.json";
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
   private final Path directory;
@@ -98,6 +99,19 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void deleteSegment(long segmentId) throws IOException {
     Files.deleteIfExists(getPath(segmentId));
+  }
+
+  @Override
+  public byte[] readRosterUpdates() throws IOException {
+    Path file = directory.resolve(ROSTER_UPDATES_FILE);
+    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+  }
+
+  @Override
+  public void writeRosterUpdates(byte[] content) throws IOException {
+    PrivateFiles.writeFile(directory.resolve(ROSTER_UPDATES_FILE), content);
+    Directories.forcePath(directory.resolve(ROSTER_UPDATES_FILE));
+    Directories.forcePath(directory);
   }
 
   @Override

@@ -6,14 +6,19 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.wire.FrameCodec;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
- * Splits a connection's bytes into length-prefixed frames, copying each byte once. Confined to its
- * event loop.
+ * Splits a connection's bytes into length-prefixed frames. A frame's buffer grows with the bytes
+ * that have arrived, so a declared length costs nothing. Confined to its event loop.
  */
 public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
+  /** The size up to which a frame's buffer is allocated at once. */
+  static final int SMALL_FRAME_BYTES = 64 << 10;
+
   private final byte[] prefix = new byte[FrameCodec.LENGTH_BYTES];
   private byte[] target = prefix;
+  private int targetLength = prefix.length;
   private int filledCount;
 
   /** Returns the limit on the next frame's body. */
@@ -21,13 +26,21 @@ public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   protected abstract void handleBody(byte[] body);
 
+  /** Returns the size of the current frame's buffer. */
+  protected final int getBufferBytes() {
+    return target.length;
+  }
+
   @Override
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf input) {
     while (input.isReadable() && context.channel().config().isAutoRead()) {
-      int count = Math.min(input.readableBytes(), target.length - filledCount);
+      int count = Math.min(input.readableBytes(), targetLength - filledCount);
+      if (filledCount + count > target.length) {
+        target = Arrays.copyOf(target, Math.min(targetLength, 2 * (filledCount + count)));
+      }
       input.readBytes(target, filledCount, count);
       filledCount += count;
-      if (filledCount < target.length) {
+      if (filledCount < targetLength) {
         return;
       }
       filledCount = 0;
@@ -38,9 +51,11 @@ public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
           throw new FormatException(
               "frame length " + length + " is not between 1 and " + getMaxBodyBytes());
         }
-        target = new byte[length];
+        targetLength = length;
+        target = new byte[Math.min(length, Math.max(SMALL_FRAME_BYTES, input.readableBytes()))];
       } else {
         target = prefix;
+        targetLength = prefix.length;
         handleBody(filled);
       }
     }

@@ -36,6 +36,7 @@ final class InboundConnection extends FrameReader implements EmitterLink {
   private final CollectorOptions options;
   private final CollectorNode node;
   private final SocketPeerNetwork network;
+  private final FrameBudget budget;
   private @Nullable Member peer;
   private int maxBodyBytes = MAX_HELLO_BYTES;
 
@@ -43,7 +44,9 @@ final class InboundConnection extends FrameReader implements EmitterLink {
       SocketChannel channel,
       CollectorOptions options,
       CollectorNode node,
-      SocketPeerNetwork network) {
+      SocketPeerNetwork network,
+      FrameBudget budget) {
+    this.budget = budget;
     this.channel = channel;
     this.options = options;
     this.node = node;
@@ -95,7 +98,20 @@ final class InboundConnection extends FrameReader implements EmitterLink {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (peer == null && channel.isActive() && !budget.tryHold(this, getBufferBytes())) {
+      // The emitter resends its batch.
+      LOGGER.debug(
+          "Closed the connection from {}: unfinished frames exceed their budget",
+          channel.remoteAddress());
+      channel.close();
+    }
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
+    budget.releaseBuffer(this);
     node.getIngestor().handleDisconnect(this);
   }
 

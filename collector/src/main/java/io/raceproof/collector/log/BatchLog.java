@@ -112,6 +112,7 @@ public final class BatchLog {
 
   /** Lets a peer's copy replace {@code entry}. */
   public void markUnreadable(LogEntry entry) {
+    entry.markUnreadable();
     entriesById.remove(entry.getBatchId(), entry);
   }
 

@@ -27,6 +27,7 @@ public final class LogEntry {
 
   private boolean owned;
   private boolean deleted;
+  private boolean unreadable;
   private long partnerIncarnation = NO_PARTNER;
   private long shuffledEpoch;
 
@@ -82,6 +83,15 @@ public final class LogEntry {
   /** Whether retention has removed the copy. */
   public boolean isDeleted() {
     return deleted;
+  }
+
+  /** Whether a read of this copy has failed. */
+  public boolean isUnreadable() {
+    return unreadable;
+  }
+
+  void markUnreadable() {
+    unreadable = true;
   }
 
   void markDeleted() {

@@ -10,7 +10,10 @@ import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.OperationQuery;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,24 +21,38 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Asks every collector of one epoch for the events of some ids. If one is slow to read, the other
  * copies of its batches are used. A lookup fails if the epoch changes. Confined to the collector's
  * thread.
+ *
+ * <p>Lookups begin with a small limit on each reply. Those that exceed it are repeated with the
+ * maximum, one at a time, which bounds the memory of the replies.
  */
 public final class LookupClient {
   private static final long RETRY_MICROS = 2_000_000;
+
+  private static final int SMALL_REPLY_BYTES = 2 << 20;
+
+  /** How many full replies one lookup keeps, however many collectors answer. */
+  private static final int MAX_FULL_REPLY_COUNT = 2;
 
   private record Lookup(
       PeerMessage.LookupRequest request,
       Map<Long, PeerMessage.LookupReply> replies,
       Consumer<LookupResult> onResult,
-      Runnable onFailure) {}
+      Runnable onFailure) {
+    boolean isLarge() {
+      return request.maxReplyBytes() > SMALL_REPLY_BYTES;
+    }
+  }
 
   private final Peers peers;
   private final Scheduler scheduler;
   private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
+  private final Deque<Lookup> waitingLargeLookups = new ArrayDeque<>();
   private long nextRequestId;
 
   public LookupClient(Peers peers, Scheduler scheduler) {
@@ -46,7 +63,8 @@ public final class LookupClient {
   public void startLookup(
       List<LookupKey> keys, Consumer<LookupResult> onResult, Runnable onFailure) {
     startRequest(
-        new PeerMessage.LookupRequest(peers.getEpoch(), nextRequestId++, keys, false),
+        new PeerMessage.LookupRequest(
+            peers.getEpoch(), nextRequestId++, keys, false, SMALL_REPLY_BYTES),
         onResult,
         onFailure);
   }
@@ -61,11 +79,13 @@ public final class LookupClient {
   }
 
   public int getPendingCount() {
-    return lookups.size();
+    return lookups.size() + waitingLargeLookups.size();
   }
 
   public void startEpoch() {
-    List<Lookup> failed = List.copyOf(lookups.values());
+    List<Lookup> failed =
+        Stream.concat(lookups.values().stream(), waitingLargeLookups.stream()).toList();
+    waitingLargeLookups.clear();
     lookups.clear();
     failed.forEach(lookup -> lookup.onFailure.run());
   }
@@ -76,7 +96,9 @@ public final class LookupClient {
       return;
     }
     lookup.replies.merge(
-        sender.incarnation(), reply, (known, added) -> known.interim() ? added : known);
+        sender.incarnation(),
+        limitReply(lookup, reply),
+        (known, added) -> known.interim() ? added : known);
     long interimCount =
         lookup.replies.values().stream().filter(PeerMessage.LookupReply::interim).count();
     // With several slow collectors, reading replicas would only add to a shared overload.
@@ -85,11 +107,44 @@ public final class LookupClient {
     }
   }
 
+  /** Treats the batches of a reply that does not fit as unread. */
+  private static PeerMessage.LookupReply limitReply(Lookup lookup, PeerMessage.LookupReply reply) {
+    long byteCount =
+        Stream.concat(lookup.replies.values().stream(), Stream.of(reply))
+            .mapToLong(each -> LookupResult.countBytes(each.events()))
+            .sum();
+    return byteCount <= (long) MAX_FULL_REPLY_COUNT * lookup.request.maxReplyBytes()
+            || reply.readBatches().isEmpty()
+        ? reply
+        : new PeerMessage.LookupReply(
+            reply.epoch(),
+            reply.requestId(),
+            false,
+            List.of(),
+            List.of(),
+            Stream.concat(reply.readBatches().stream(), reply.unreadBatches().stream()).toList());
+  }
+
   private void startRequest(
       PeerMessage.LookupRequest request, Consumer<LookupResult> onResult, Runnable onFailure) {
     Lookup lookup = new Lookup(request, new LinkedHashMap<>(), onResult, onFailure);
-    lookups.put(request.requestId(), lookup);
-    sendUntilAnswered(request.requestId());
+    if (lookup.isLarge()) {
+      waitingLargeLookups.add(lookup);
+      startNextLargeLookup();
+    } else {
+      sendLookup(lookup);
+    }
+  }
+
+  private void startNextLargeLookup() {
+    if (!waitingLargeLookups.isEmpty() && lookups.values().stream().noneMatch(Lookup::isLarge)) {
+      sendLookup(waitingLargeLookups.remove());
+    }
+  }
+
+  private void sendLookup(Lookup lookup) {
+    lookups.put(lookup.request.requestId(), lookup);
+    sendUntilAnswered(lookup.request.requestId());
   }
 
   private void sendUntilAnswered(long requestId) {
@@ -106,14 +161,25 @@ public final class LookupClient {
     Set<BatchId> unread = new LinkedHashSet<>();
     lookup.replies.values().forEach(reply -> unread.addAll(reply.unreadBatches()));
     lookup.replies.values().forEach(reply -> reply.readBatches().forEach(unread::remove));
-    if (interim && !unread.isEmpty() && lookup.request.includeReplicas()) {
+    boolean needsLargeLookup =
+        !lookup.isLarge()
+            && lookup.replies.values().stream()
+                .anyMatch(
+                    reply ->
+                        !reply.interim() && !Collections.disjoint(unread, reply.unreadBatches()));
+    if (interim && !unread.isEmpty() && lookup.request.includeReplicas() && !needsLargeLookup) {
       return;
     }
     lookups.remove(lookup.request.requestId());
-    if (!unread.isEmpty() && !lookup.request.includeReplicas()) {
+    startNextLargeLookup();
+    if (needsLargeLookup || (!unread.isEmpty() && !lookup.request.includeReplicas())) {
       startRequest(
           new PeerMessage.LookupRequest(
-              peers.getEpoch(), nextRequestId++, lookup.request.keys(), true),
+              peers.getEpoch(),
+              nextRequestId++,
+              lookup.request.keys(),
+              true,
+              needsLargeLookup ? PeerMessage.LookupRequest.MAX_REPLY_BYTES : SMALL_REPLY_BYTES),
           lookup.onResult,
           lookup.onFailure);
       return;

@@ -11,12 +11,17 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +37,6 @@ public final class LookupServer {
   private static final int MAX_TRACE_BATCH_COUNT = 1024;
   private static final int MAX_MESSAGE_BATCH_COUNT = 128;
   private static final int MAX_MESSAGE_EVENT_COUNT = 16;
-  private static final int MAX_REPLY_BYTES = 16 << 20;
-  private static final int EVENT_OVERHEAD_BYTES = 1024;
 
   private static final long INTERIM_REPLY_MICROS = 500_000;
 
@@ -42,10 +45,12 @@ public final class LookupServer {
   private final BatchLog log;
   private final Peers peers;
   private final Worker worker;
+  private final Consumer<LogEntry> onUnreadable;
 
   private final Set<RequestId> running = new HashSet<>();
 
-  public LookupServer(BatchLog log, Peers peers, Worker worker) {
+  public LookupServer(BatchLog log, Peers peers, Worker worker, Consumer<LogEntry> onUnreadable) {
+    this.onUnreadable = onUnreadable;
     this.log = log;
     this.peers = peers;
     this.worker = worker;
@@ -101,9 +106,14 @@ public final class LookupServer {
                 }
               });
     }
+    // If both copies are read, each holder spends its limit on its own batches first.
+    List<LogEntry> ownedFirst =
+        entries.stream().sorted(Comparator.comparing(entry -> !entry.isOwned())).toList();
+    List<LogEntry> corrupt = new ArrayList<>();
     worker.submitTask(
-        () -> readEvents(request, entries, searches, unread),
+        () -> readEvents(request, ownedFirst, searches, unread, corrupt),
         reply -> {
+          corrupt.stream().filter(entry -> !entry.isUnreadable()).forEach(onUnreadable);
           running.remove(id);
           peers.sendMessage(sender, reply);
         },
@@ -115,55 +125,81 @@ public final class LookupServer {
 
   private PeerMessage.LookupReply readEvents(
       PeerMessage.LookupRequest request,
-      Set<LogEntry> entries,
+      List<LogEntry> entries,
       List<OperationSearch> searches,
-      List<BatchId> unread) {
+      List<BatchId> unread,
+      List<LogEntry> corrupt) {
     LongHashSet ids = new LongHashSet();
     request.keys().forEach(key -> ids.add(key.id()));
     List<Event> events = new ArrayList<>();
-    List<Event> linkedEvents = new ArrayList<>();
+    List<Event> linkedEvents = List.of();
     List<BatchId> read = new ArrayList<>();
-    long replyBytes = 0;
+    long traceBytes = 0;
+    boolean full = false;
     for (LogEntry entry : entries) {
-      List<Event> matches = replyBytes > MAX_REPLY_BYTES ? null : readMatches(entry, ids);
+      List<Event> matches = full ? null : readMatches(entry, ids, corrupt);
       if (matches == null) {
         unread.add(entry.getBatchId());
         continue;
       }
-      read.add(entry.getBatchId());
-      for (Event event : matches) {
-        if (ids.contains(event.position().traceId())) {
-          events.add(event);
-          replyBytes +=
-              EVENT_OVERHEAD_BYTES
-                  + event.operation().request().length()
-                  + event.operation().response().length();
-        } else {
-          linkedEvents.add(event);
-        }
+      Map<Boolean, List<Event>> byTraceMatch =
+          matches.stream()
+              .collect(
+                  Collectors.partitioningBy(event -> ids.contains(event.position().traceId())));
+      List<Event> traceEvents = byTraceMatch.getOrDefault(true, List.of());
+      List<Event> nearest =
+          addNearestLinks(
+              request.keys(), linkedEvents, byTraceMatch.getOrDefault(false, List.of()));
+      traceBytes += LookupResult.countBytes(traceEvents);
+      full = traceBytes + LookupResult.countBytes(nearest) > request.maxReplyBytes();
+      (full ? unread : read).add(entry.getBatchId());
+      if (!full) {
+        events.addAll(traceEvents);
+        linkedEvents = nearest;
       }
     }
-    for (LookupKey key : request.keys()) {
-      linkedEvents.stream()
-          .filter(event -> event.messages().stream().anyMatch(link -> link.messageId() == key.id()))
-          .sorted(
-              Comparator.comparingLong(
-                  event -> Math.abs(event.position().startMicros() - key.nearMicros())))
-          .limit(MAX_MESSAGE_EVENT_COUNT)
-          .forEach(events::add);
-    }
+    events.addAll(linkedEvents);
     searches.forEach(search -> events.addAll(search.readMatches()));
     return new PeerMessage.LookupReply(
         request.epoch(), request.requestId(), false, events, read, unread);
   }
 
+  /** Returns, for each key, the events of {@code kept} and {@code added} that are nearest to it. */
+  private static List<Event> addNearestLinks(
+      List<LookupKey> keys, List<Event> kept, List<Event> added) {
+    if (added.isEmpty()) {
+      return kept;
+    }
+    Map<EventId, Event> distinct = new LinkedHashMap<>();
+    Stream.concat(kept.stream(), added.stream())
+        .forEach(event -> distinct.putIfAbsent(event.getId(), event));
+    return keys.stream()
+        .flatMap(
+            key ->
+                distinct.values().stream()
+                    .filter(
+                        event ->
+                            event.messages().stream()
+                                .anyMatch(link -> link.messageId() == key.id()))
+                    .sorted(
+                        Comparator.comparingLong(
+                            event -> Math.abs(event.position().startMicros() - key.nearMicros())))
+                    .limit(MAX_MESSAGE_EVENT_COUNT))
+        .toList();
+  }
+
   /**
    * Returns the events of {@code entry} that carry one of {@code ids}, or null if it is unreadable.
    */
-  private @Nullable List<Event> readMatches(LogEntry entry, LongHashSet ids) {
+  private @Nullable List<Event> readMatches(
+      LogEntry entry, LongHashSet ids, List<LogEntry> corrupt) {
     try {
       Batch batch = log.readBatch(entry);
-      return batch == null ? null : batch.findEvents(ids::contains);
+      if (batch == null) {
+        corrupt.add(entry);
+        return null;
+      }
+      return batch.findEvents(ids::contains);
     } catch (FormatException e) {
       LOGGER.warn("The payload of {} is malformed: {}", entry.getBatchId(), e.getMessage());
       return null;

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A whole collector as one single-threaded state machine: it connects the components, routes peer
@@ -47,7 +48,9 @@ import java.util.concurrent.TimeUnit;
 public final class CollectorNode {
   private static final long TICK_MICROS = 100_000;
   private static final long MAINTENANCE_MICROS = 1_000_000;
-  private static final long READINESS_TIMEOUT_MICROS = 60_000_000;
+
+  /** A peer that has just accepted a copy reports its own repair only with its next progress. */
+  private static final long DRAIN_CONFIRMATION_MICROS = 500_000;
 
   private final CollectorSettings settings;
   private final ClusterClock scheduler;
@@ -75,6 +78,9 @@ public final class CollectorNode {
   private long recoveredMicros = Long.MAX_VALUE;
 
   private volatile boolean ready;
+  private long undrainedMicros;
+  private volatile ClusterMap publishedMap = ClusterMap.EMPTY;
+  private volatile BooleanSupplier examplesDrained = () -> true;
 
   /** Recovers the log, which blocks. Nothing else happens before {@link #startTimers}. */
   public CollectorNode(
@@ -100,17 +106,19 @@ public final class CollectorNode {
         new CandidatePipeline(
             platform, settings, lookupClient, windows::getView, lateAccesses::overlapsWitness);
     shards = new ShardHost(peers, settings, lateAccesses, candidates::addWitness);
-    lookupServer = new LookupServer(log, peers, platform.createWorker("lookup"));
+    lookupServer =
+        new LookupServer(log, peers, platform.createWorker("lookup"), replicator::reportUnreadable);
     controller =
         new ControllerLink(
             platform, peers, owner, this::installMap, this::getStatus, this::getHealth);
     storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
     admission = new Admission(storage, peers, log, replicator, scheduler);
     ingestor = new Ingestor(peers, admission, storage, scheduler, controller::registerEmitter);
+    controller.setConnectedEmitters(ingestor::listEmitters);
   }
 
   public void startTimers() {
-    scheduler.scheduleTask(READINESS_TIMEOUT_MICROS, () -> ready = true);
+
     scheduler.repeatTask(TICK_MICROS, this::runTick);
     scheduler.repeatTask(MAINTENANCE_MICROS, this::runMaintenance);
   }
@@ -138,10 +146,17 @@ public final class CollectorNode {
     return lookupClient;
   }
 
-  /**
-   * Whether every batch has had all its copies since this collector joined, or a timeout has
-   * passed. Thread-safe.
-   */
+  /** Returns the newest map that this collector knows. Thread-safe. */
+  public ClusterMap getMap() {
+    return publishedMap;
+  }
+
+  /** Makes a drain also wait for {@code condition}, which must not block. Thread-safe. */
+  public void setExamplesDrained(BooleanSupplier condition) {
+    examplesDrained = condition;
+  }
+
+  /** Whether every batch has had all its copies since this collector joined. Thread-safe. */
   public boolean isReady() {
     return ready;
   }
@@ -212,6 +227,7 @@ public final class CollectorNode {
     }
     router.setMap(map);
     peers.setMap(map);
+    publishedMap = map;
     formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
     probation.startEpoch();
     owner.startEpoch();
@@ -232,8 +248,12 @@ public final class CollectorNode {
     replicator.advanceCopies();
     if (!ready
         && peers.isSelfMember()
-        && peers.isEveryCollector(progress -> !progress.repairing())) {
+        && (settings.copyCount() == 1
+            || peers.isEveryCollector(progress -> !progress.repairing()))) {
       ready = true;
+    }
+    if (!isHandedOver()) {
+      undrainedMicros = scheduler.getMonotonicMicros();
     }
     shuffler.sendRounds();
     admission.updateLoad(shuffler.measureLagMicros());
@@ -339,12 +359,8 @@ public final class CollectorNode {
     defects.removeIf(defect -> defect.endMicros() < recentMicros);
     defects.addAll(lateAccesses.listDefects());
     boolean drained =
-        peers.isSelfDraining()
-            && storage.isEmpty()
-            && shuffler.getPendingEventCount() == 0
-            && !peers.isReplaying()
-            && !replicator.isRepairing()
-            && peers.isEveryCollector(progress -> !progress.repairing());
+        isHandedOver()
+            && scheduler.getMonotonicMicros() - undrainedMicros >= DRAIN_CONFIRMATION_MICROS;
     return new CollectorStatus(
         ingestion,
         windowCounter.getCounts(),
@@ -352,7 +368,20 @@ public final class CollectorNode {
         ingestor.listAcknowledgedByEmitter(),
         defects,
         shards.listHotKeys(),
-        drained);
+        drained,
+        scheduler.isSynchronized() ? scheduler.getWallMicros() : 0);
+  }
+
+  /** Whether this collector drains, and the others have everything that it stores. */
+  private boolean isHandedOver() {
+    return peers.isSelfDraining()
+        && storage.isEmpty()
+        && shuffler.getPendingEventCount() == 0
+        && !peers.isReplaying()
+        && !replicator.isRepairing()
+        && peers.isEveryCollector(progress -> !progress.repairing())
+        && peers.getMap().collectors().stream().allMatch(peers::isResponsive)
+        && examplesDrained.getAsBoolean();
   }
 
   /** An eviction hides races but falsifies no witness, so it affects only the status. */

@@ -13,7 +13,9 @@ import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,8 @@ final class ControllerLink {
   private final Supplier<CollectorHealth> healthSource;
   private final Worker worker;
   private final EmitterProber prober;
+  private final RosterUpdateFile updateFile;
+  private Supplier<Collection<EmitterRegistration>> connectedEmitters = List::of;
   private final Map<Long, EmitterRegistration> registrations = new LinkedHashMap<>();
   private long reportedMicros;
   private long assignmentEpoch;
@@ -56,7 +60,8 @@ final class ControllerLink {
       EmitterOwner owner,
       Consumer<ClusterMap> onMap,
       Supplier<CollectorStatus> statuses,
-      Supplier<CollectorHealth> healthSource) {
+      Supplier<CollectorHealth> healthSource)
+      throws IOException {
     this.platform = platform;
     this.peers = peers;
     this.owner = owner;
@@ -65,14 +70,26 @@ final class ControllerLink {
     this.healthSource = healthSource;
     this.prober = new EmitterProber(platform.scheduler(), platform.probe());
     this.worker = platform.createWorker("heartbeat");
+    this.updateFile = new RosterUpdateFile(platform);
+    RosterUpdateFile.Updates unreported = updateFile.readUpdates();
+    unreported.registrations().forEach(this::addRegistration);
+    prober.restoreResults(unreported.answeredTargets(), unreported.retirements());
+  }
+
+  void setConnectedEmitters(Supplier<Collection<EmitterRegistration>> source) {
+    connectedEmitters = source;
   }
 
   void registerEmitter(EmitterRegistration registration) {
+    addRegistration(registration);
+    prober.addTarget(registration.getProbeTarget(), /* answerRecorded= */ false);
+  }
+
+  private void addRegistration(EmitterRegistration registration) {
     registrations.merge(
         registration.origin().emitterId(),
         registration,
         (known, added) -> known.withAliveMicros(added.aliveMicros()));
-    prober.addTarget(registration.getProbeTarget(), /* answerRecorded= */ false);
   }
 
   /** Returns when the last status that the controller received was sent, or 0. */
@@ -83,6 +100,9 @@ final class ControllerLink {
   void sendHeartbeatIfDue() {
     long now = platform.scheduler().getMonotonicMicros();
     List<Retirement> retirements = new ArrayList<>(prober.listRetirements());
+    if (!reachable) {
+      saveUpdates();
+    }
     CollectorHealth health = healthSource.get();
     boolean urgent =
         reachable
@@ -139,9 +159,18 @@ final class ControllerLink {
       assignmentEpoch = assignment.map().epoch();
       rosterVersion = assignment.rosterVersion();
       onMap.accept(assignment.map());
+      if (!assignment.map().equals(peers.getMap())) {
+        // Either a peer has passed on a newer map, or restored controllers are reusing epochs. They
+        // answer an epoch that they have not reached with a still later one.
+        assignmentEpoch = Math.max(peers.getEpoch(), assignment.map().epoch() + 1);
+        rosterVersion = -1;
+        prober.confirmHeartbeat(heartbeat);
+        return;
+      }
       prober.setAssignedProbes(assignment.probes());
     }
     prober.confirmHeartbeat(heartbeat);
+    updateFile.writeUpdates(RosterUpdateFile.Updates.NONE);
     // A peer may have passed on a newer map, to which this roster does not apply.
     if (assignmentEpoch == peers.getEpoch()) {
       if (assignment != null) {
@@ -151,8 +180,22 @@ final class ControllerLink {
     }
   }
 
+  private void saveUpdates() {
+    updateFile.writeUpdates(
+        new RosterUpdateFile.Updates(
+            List.copyOf(registrations.values()),
+            prober.listAnsweredTargets(),
+            prober.listRetirements()));
+  }
+
   private void handleFailure(Exception failure) {
     sending = false;
+    if (reachable) {
+      // The controllers may return from a backup, whose roster lacks these emitters and whose
+      // version may equal the known one.
+      connectedEmitters.get().forEach(this::addRegistration);
+      rosterVersion = -1;
+    }
     if (reachable && assignmentEpoch > 0) {
       LOGGER.warn(
           "The heartbeat failed; continuing on map epoch {}: {}",

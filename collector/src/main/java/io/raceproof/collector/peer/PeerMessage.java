@@ -120,9 +120,19 @@ public sealed interface PeerMessage {
   /**
    * Asks for events from the batches that the receiver owns or, with {@code includeReplicas},
    * stores.
+   *
+   * @param maxReplyBytes the limit on the reply's events. A sender that omits it gets the maximum
    */
-  record LookupRequest(long epoch, long requestId, List<LookupKey> keys, boolean includeReplicas)
-      implements Fenced {}
+  record LookupRequest(
+      long epoch, long requestId, List<LookupKey> keys, boolean includeReplicas, int maxReplyBytes)
+      implements Fenced {
+    public static final int MAX_REPLY_BYTES = 24 << 20;
+
+    public LookupRequest {
+      maxReplyBytes =
+          maxReplyBytes <= 0 ? MAX_REPLY_BYTES : Math.min(maxReplyBytes, MAX_REPLY_BYTES);
+    }
+  }
 
   /**
    * The events that one collector found.

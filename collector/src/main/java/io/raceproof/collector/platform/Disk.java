@@ -23,4 +23,10 @@ public interface Disk {
   void deleteSegment(long segmentId) throws IOException;
 
   long getFreeBytes() throws IOException;
+
+  /** Returns the content of the last {@link #writeRosterUpdates}, or no bytes. */
+  byte[] readRosterUpdates() throws IOException;
+
+  /** Atomically replaces the one file beside the segments. Any one thread may call it. */
+  void writeRosterUpdates(byte[] content) throws IOException;
 }

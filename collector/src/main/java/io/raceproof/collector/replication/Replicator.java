@@ -15,6 +15,7 @@ import io.raceproof.protocol.cluster.Member;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class Replicator {
   private final CollectorSettings settings;
   private final Scheduler scheduler;
   private final Worker reader;
+  private final Worker verifier;
   private final CopySender sender;
   private final Standbys standbys;
 
@@ -58,8 +60,16 @@ public final class Replicator {
   private final Map<Member, List<Long>> storedCopyIds = new LinkedHashMap<>();
   private final List<BatchId> unreadableIds = new ArrayList<>();
   private final Set<Long> seenIncarnations = new HashSet<>();
+
+  /** The requests that wait for each append. Two holders may send one batch at the same time. */
+  private final Map<CopyKey, List<Requester>> requestersByCopy = new HashMap<>();
+
   private long repairBytesInFlight;
   private boolean firstEpoch = true;
+
+  private record CopyKey(BatchId batchId, long receivedMicros) {}
+
+  private record Requester(Member primary, long copyId) {}
 
   public Replicator(
       Platform platform, CollectorSettings settings, BatchLog log, Peers peers, Shuffler shuffler) {
@@ -69,6 +79,7 @@ public final class Replicator {
     this.settings = settings;
     this.scheduler = platform.scheduler();
     this.reader = platform.createWorker("repair");
+    this.verifier = platform.createWorker("verify");
     this.standbys = new Standbys(peers);
     this.sender = new CopySender(peers, scheduler, standbys);
   }
@@ -103,15 +114,45 @@ public final class Replicator {
   }
 
   public void handleRequest(Member primary, PeerMessage.CopyRequest request) {
-    Runnable refuse =
-        () ->
-            peers.sendMessage(primary, new PeerMessage.CopyReply(List.of(request.copyId()), false));
     Batch batch = Batch.decode(request.batch());
     LogEntry existing = log.findCopy(batch.header().id(), request.receivedMicros());
-    if (existing != null) {
-      acceptCopy(existing, primary, request.copyId());
+    if (existing == null) {
+      appendCopy(primary, request, batch);
       return;
     }
+    // The index does not show that the record is still intact.
+    Runnable replace =
+        () -> {
+          log.markUnreadable(existing);
+          appendCopy(primary, request, batch);
+        };
+    verifier.submitTask(
+        () -> log.readBatch(existing) != null,
+        intact -> {
+          if (intact) {
+            acceptCopy(existing, primary, request.copyId());
+          } else {
+            replace.run();
+          }
+        },
+        failure -> replace.run());
+  }
+
+  private void appendCopy(Member primary, PeerMessage.CopyRequest request, Batch batch) {
+    CopyKey key = new CopyKey(batch.header().id(), request.receivedMicros());
+    List<Requester> requesters = requestersByCopy.computeIfAbsent(key, unused -> new ArrayList<>());
+    requesters.add(new Requester(primary, request.copyId()));
+    if (requesters.size() > 1) {
+      return;
+    }
+    Runnable refuse =
+        () -> {
+          requestersByCopy.remove(key);
+          requesters.forEach(
+              each ->
+                  peers.sendMessage(
+                      each.primary, new PeerMessage.CopyReply(List.of(each.copyId), false)));
+        };
     // The margin over the emitters' limit lets accepted batches finish before new ones start.
     if (log.isFull()
         || log.getPendingBytes() > 2 * settings.getQueueBytes()
@@ -124,7 +165,10 @@ public final class Replicator {
     log.appendBatch(
         batch,
         request.receivedMicros(),
-        entry -> acceptCopy(entry, primary, request.copyId()),
+        entry -> {
+          requestersByCopy.remove(key);
+          requesters.forEach(each -> acceptCopy(entry, each.primary, each.copyId));
+        },
         refuse);
   }
 
@@ -145,7 +189,9 @@ public final class Replicator {
   public void handleLoss(PeerMessage.CopiesLost loss) {
     Set<BatchId> ids = Set.copyOf(loss.batchIds());
     for (LogEntry entry :
-        log.listEntries(entry -> !entry.isOwned() && ids.contains(entry.getBatchId()))) {
+        log.listEntries(
+            entry ->
+                !(entry.isOwned() && entry.isUnreadable()) && ids.contains(entry.getBatchId()))) {
       takeOverBatch(entry);
     }
   }
@@ -169,6 +215,10 @@ public final class Replicator {
                         && entry.getPartnerIncarnation() == LogEntry.NO_PARTNER))) {
       entry.markOwned();
       queueRepair(entry);
+    }
+    if (peers.isSelfDraining()) {
+      // The partner repairs these too, but its copy may be corrupt.
+      log.listEntries(entry -> !entry.isUnreadable()).forEach(this::queueRepair);
     }
     sender.rotateTarget(log.estimateDelayMicros());
   }
@@ -219,8 +269,8 @@ public final class Replicator {
                 () -> Optional.ofNullable(log.readBatch(entry)),
                 batch ->
                     batch.ifPresentOrElse(
-                        intact -> repairEntry(entry, intact), () -> finishRepair(entry)),
-                failure -> finishRepair(entry)));
+                        intact -> repairEntry(entry, intact), () -> failRepair(entry)),
+                failure -> failRepair(entry)));
   }
 
   /** Whether a new batch could get all its copies. */
@@ -294,6 +344,13 @@ public final class Replicator {
           finishRepair(entry);
           assignPartner(entry, incarnation);
         });
+  }
+
+  private void failRepair(LogEntry entry) {
+    finishRepair(entry);
+    if (!entry.isUnreadable()) {
+      reportUnreadable(entry);
+    }
   }
 
   private void finishRepair(LogEntry entry) {

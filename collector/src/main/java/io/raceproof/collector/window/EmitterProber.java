@@ -53,6 +53,13 @@ public final class EmitterProber {
     probe.expiryMicros = scheduler.getMonotonicMicros() + UNASSIGNED_LIFETIME_MICROS;
   }
 
+  /** Continues with what the previous process of this collector had not reported. */
+  public void restoreResults(List<ProbeTarget> answeredTargets, List<Retirement> retirements) {
+    answeredTargets.forEach(target -> addTarget(target, /* answerRecorded= */ true));
+    unreportedAnswers.addAll(answeredTargets);
+    retirements.forEach(retirement -> unreportedRefusals.put(retirement.emitterId(), retirement));
+  }
+
   public void setAssignedProbes(List<HeartbeatReply.AssignedProbe> assigned) {
     assignedProbes = assigned;
   }

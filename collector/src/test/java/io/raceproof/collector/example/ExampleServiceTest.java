@@ -14,6 +14,9 @@ import io.raceproof.protocol.batch.BatchWriter;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -40,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -209,6 +213,44 @@ class ExampleServiceTest {
     assertThat(directory.toFile().list()).hasSize(2);
     store.expireExamples();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void drainAndReadinessWaitForTwoCopiesOfEachExample(@TempDir Path peerDirectory)
+      throws IOException {
+    Trace page = startRequest("/balance").read("balance:1").store();
+    List<Member> members =
+        Stream.of("a", "b", "c")
+            .map(id -> new Member(id, id.charAt(0), Set.of(Role.COLLECTOR), id, id, id))
+            .toList();
+    Map<Member, ExampleService> services = new HashMap<>(Map.of(members.get(0), service));
+    for (Member member : members.subList(1, 3)) {
+      services.put(
+          member,
+          new ExampleService(
+              peerDirectory.resolve(member.id()),
+              scheduler,
+              scheduler,
+              (keys, onResult) -> {},
+              keyHash -> List.of()));
+    }
+    ClusterMap map = ClusterMap.EMPTY.rebalancePartitions(members, Set.of("a"));
+    List<ExampleRepair> repairs =
+        members.stream()
+            .map(
+                member -> new ExampleRepair(member, services.get(member), () -> map, services::get))
+            .toList();
+
+    for (int index = 1; index < 3; index++) {
+      repairs.get(0).runRoundIfDue();
+      assertThat(repairs.get(0).isDrained()).isFalse();
+      assertThat(repairs.get(index).isRecovered()).isFalse();
+      repairs.get(index).runRoundIfDue();
+      assertThat(repairs.get(index).isRecovered()).isTrue();
+      assertThat(services.get(members.get(index)).readTraces(page.traceId())).containsExactly(page);
+    }
+    repairs.get(0).runRoundIfDue();
+    assertThat(repairs.get(0).isDrained()).isTrue();
   }
 
   private List<Trace> findTraces(String key) throws IOException {

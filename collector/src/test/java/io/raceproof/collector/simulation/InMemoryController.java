@@ -28,6 +28,8 @@ import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -74,6 +76,17 @@ public final class InMemoryController
   synchronized void startTerm() {
     deduplicator = new OccurrenceDeduplicator(getTime());
     leader = new LeaderServices(this, state, this, () -> Configuration.EMPTY, this::getTime);
+  }
+
+  synchronized byte[] createBackup() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    state.writeSnapshot(output);
+    return output.toByteArray();
+  }
+
+  synchronized void restoreBackup(byte[] backup) throws IOException {
+    state.readSnapshot(new ByteArrayInputStream(backup));
+    startTerm();
   }
 
   @Override

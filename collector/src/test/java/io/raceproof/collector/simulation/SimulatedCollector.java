@@ -21,11 +21,13 @@ import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One machine that runs the real {@link CollectorNode} on a simulated platform. */
 final class SimulatedCollector implements CollectorRegistry, CandidateSink {
@@ -46,6 +48,9 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   long replayDelayMicros;
   long lookupDelayMicros;
   boolean losesOfferReplies;
+
+  /** If not null, submissions fail and their witnesses are added here. */
+  @Nullable Set<Witness> failedSubmissions;
 
   /** The rate at which the thread processes batches. */
   long cpuBytesPerSecond = Long.MAX_VALUE;
@@ -138,6 +143,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
 
   @Override
   public void submitCandidate(PackedCandidate candidate) throws IOException {
+    if (failedSubmissions != null) {
+      failedSubmissions.add(candidate.witness());
+      throw new IOException("the submission timed out");
+    }
     callController(
         () -> {
           cluster.controller.submitCandidate(candidate);

@@ -24,6 +24,7 @@ final class SimulatedDisk implements Disk {
   private final boolean honorsSync;
   long bytesPerSecond = Long.MAX_VALUE;
   private boolean full;
+  private byte[] rosterUpdates = new byte[0];
   private long unchargedBytes;
 
   SimulatedDisk(boolean honorsSync) {
@@ -79,6 +80,16 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public byte[] readRosterUpdates() {
+    return rosterUpdates;
+  }
+
+  @Override
+  public void writeRosterUpdates(byte[] content) {
+    rosterUpdates = content;
+  }
+
+  @Override
   public long getFreeBytes() {
     return full ? 0 : Long.MAX_VALUE;
   }
@@ -109,6 +120,14 @@ final class SimulatedDisk implements Disk {
       segments.put(
           segments.lastKey(),
           ByteBuffer.allocate(bytes.length + count).put(bytes).put(bytes, 0, count).array());
+    }
+  }
+
+  /** Inverts the last byte, which lies in the payload, of every copy of {@code content}. */
+  void corruptPayload(byte[] content) {
+    for (Location location :
+        locations.getOrDefault(computeChecksum(ByteBuffer.wrap(content)), List.of())) {
+      segments.get(location.segmentId)[location.offset + content.length - 1] ^= (byte) 0xff;
     }
   }
 

@@ -26,6 +26,9 @@ final class Workload {
   /** How long a race's requests continue after their writes. */
   long responseDelayMicros;
 
+  /** The request body of each race's requests. */
+  Bytes requestBody = Bytes.EMPTY;
+
   /** Races use only this many of the running emitters, the oldest ones. */
   int racingEmitterCount = Integer.MAX_VALUE;
 
@@ -106,7 +109,12 @@ final class Workload {
                     responseDelayMicros,
                     () ->
                         caller.emitEvent(
-                            trace.createMessage(EventKind.ENTRY, endStep(caller, callMicros, 0))));
+                            trace.createEvent(
+                                EventKind.ENTRY,
+                                endStep(caller, callMicros, 0),
+                                requestBody,
+                                List.of(),
+                                List.of())));
               });
         });
     return trace.traceId();

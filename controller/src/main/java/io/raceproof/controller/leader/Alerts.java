@@ -30,7 +30,9 @@ final class Alerts {
             SilentEmitters.listEmitters(
                 emitters, nodes, now.minus(StatusService.SILENCE_THRESHOLD))));
     if (queue.slots() == 0) {
-      alerts.add("No sandbox worker is up, so no candidate can be proven.");
+      if (nodes.stream().noneMatch(node -> node.state() == NodeStatus.State.UNKNOWN)) {
+        alerts.add("No sandbox worker is up, so no candidate can be proven.");
+      }
     } else if (!failingFindingIds.isEmpty()) {
       alerts.add(
           "The replays of %s keep ending without a verdict and are retried with backoff; see the sandbox workers' logs."

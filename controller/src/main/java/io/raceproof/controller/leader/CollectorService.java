@@ -141,6 +141,7 @@ final class CollectorService implements CollectorRegistry {
                                   ejections.canEject(state.getMembership(), found.member(), now)))
               .orElse(null);
       if (outlier != null) {
+        access.runLocked(state -> coverage.recordDeparture());
         access.commitCommand(
             new StateCommand.ExpireCollectors(Set.of(outlier.member().incarnation())));
         access.runLocked(state -> ejections.markEjected(outlier.member(), now));
@@ -196,6 +197,7 @@ final class CollectorService implements CollectorRegistry {
     Set<Long> expired =
         access.callLocked(state -> selectExpired(state.getMembership(), collectors, now));
     if (!expired.isEmpty()) {
+      access.runLocked(state -> coverage.recordDeparture());
       access.commitCommand(new StateCommand.ExpireCollectors(expired));
       for (Member member : collectors) {
         if (expired.contains(member.incarnation())) {

@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
@@ -10,7 +11,10 @@ import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,9 @@ final class CoverageTracker {
 
   private static final int MAX_EMITTERS_PER_COMMAND = 15_000;
 
+  /** A smaller difference from a status's clock may be its time in transit. */
+  private static final long MAX_TRANSIT_MICROS = 2_000_000;
+
   private final StateAccess access;
   private final Map<Long, CollectorStatus> statuses = new HashMap<>();
   private final Map<Long, EmitterProgress> progressByEmitter = new HashMap<>();
@@ -36,12 +43,61 @@ final class CoverageTracker {
   private final NavigableMap<Long, Map<Long, CollectorStatus.WindowSecond>> recentSeconds =
       new TreeMap<>();
 
+  private final Map<Long, Instant> processedTimes = new HashMap<>();
+  private final Map<Long, Long> clockOffsetsMicros = new HashMap<>();
+  private final Instant termStartAt;
+  private Instant lastDepartureAt = Instant.EPOCH;
+
   CoverageTracker(StateAccess access) {
     this.access = access;
+    termStartAt = access.getTime();
+  }
+
+  /** Returns the time that seals use. This node's own clock may be wrong. */
+  Instant getClusterTime() {
+    // The median ignores a status that was delayed.
+    long[] offsets =
+        clockOffsetsMicros.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    return access
+        .getTime()
+        .plus(offsets.length == 0 ? 0 : offsets[offsets.length / 2], ChronoUnit.MICROS);
+  }
+
+  /** Whether a missing seal of the emitter may be due to this leader's start or to a failover. */
+  boolean isAwaitingProgress(long emitterId) {
+    return !progressByEmitter.containsKey(emitterId)
+        && Collections.max(List.of(termStartAt, lastDepartureAt))
+            .plus(StatusService.SILENCE_THRESHOLD)
+            .isAfter(access.getTime());
+  }
+
+  void recordDeparture() {
+    lastDepartureAt = access.getTime();
+  }
+
+  /** Returns when a collector last left the map in this term. */
+  Instant getLastDepartureAt() {
+    return lastDepartureAt;
+  }
+
+  /**
+   * Whether every collector has reported the analysis of the batches that arrived before {@code
+   * at}.
+   */
+  boolean isProcessedThrough(ControllerState state, Instant at) {
+    return state.getMembership().getMap().collectors().stream()
+        .allMatch(
+            member -> !processedTimes.getOrDefault(member.incarnation(), Instant.MIN).isBefore(at));
   }
 
   void recordStatus(long incarnation, CollectorStatus status) {
+    processedTimes.put(incarnation, access.getTime().minusMillis(status.ingestion().lagMillis()));
     statuses.put(incarnation, status);
+    if (status.clockMicros() != 0) {
+      long offsetMicros = status.clockMicros() - EpochMicros.of(access.getTime());
+      clockOffsetsMicros.put(
+          incarnation, Math.abs(offsetMicros) < MAX_TRANSIT_MICROS ? 0 : offsetMicros);
+    }
     for (EmitterProgress progress : status.emitters()) {
       progressByEmitter.merge(progress.emitterId(), progress, EmitterProgress::mergeWith);
     }
@@ -128,7 +184,7 @@ final class CoverageTracker {
         counts.values().stream().mapToLong(StateCommand.WindowCounts::complete).sum(),
         counts.values().stream().mapToLong(StateCommand.WindowCounts::incomplete).sum(),
         seconds,
-        DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), access.getTime()));
+        DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
   }
 
   void saveCounts() throws IOException {
@@ -141,11 +197,13 @@ final class CoverageTracker {
                   .removeIf(
                       incarnation ->
                           state.getMembership().getMap().findCollector(incarnation).isEmpty());
+              processedTimes.keySet().retainAll(statuses.keySet());
+              clockOffsetsMicros.keySet().retainAll(statuses.keySet());
               progressByEmitter
                   .keySet()
                   .removeIf(emitterId -> roster.findEntry(emitterId).isEmpty());
               return new StateCommand.SaveCoverage(
-                  listWindowCounts(state), listUnsavedProgress(roster), access.getTime());
+                  listWindowCounts(state), listUnsavedProgress(roster), getClusterTime());
             }));
   }
 

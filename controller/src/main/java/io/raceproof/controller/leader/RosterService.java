@@ -11,13 +11,18 @@ import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.EmitterStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
 
 /** Retires emitters on the word of an operator or an orchestrator. */
 final class RosterService implements EmitterRoster {
+  /** The interval of statuses plus the lag of an idle collector, with a margin. */
+  private static final Duration MAX_STATUS_DELAY = Duration.ofSeconds(3);
+
   private final StateAccess access;
   private final CoverageTracker coverage;
 
@@ -57,23 +62,43 @@ final class RosterService implements EmitterRoster {
                 throw new NoLeaderException(
                     "the leader has not yet received every collector's status");
               }
-              return state.getRoster().listEntries().stream()
-                  .filter(entry -> entry.retirement() == null)
-                  .map(RosterEntry::registration)
-                  .filter(
-                      registration ->
-                          registration.startMicros() < listedMicros
-                              && !isListed(liveInstanceIds, registration.origin().instanceId()))
-                  .map(registration -> registration.origin().emitterId())
-                  .filter(
-                      emitterId ->
-                          coverage
-                              .findProgress(state, emitterId)
-                              .filter(progress -> progress.sealedThroughMicros() > listedMicros)
-                              .isEmpty())
-                  .toList();
+              List<Long> unseenIds =
+                  state.getRoster().listEntries().stream()
+                      .filter(entry -> entry.retirement() == null)
+                      .map(RosterEntry::registration)
+                      .filter(
+                          registration ->
+                              registration.startMicros() < listedMicros
+                                  && !isListed(liveInstanceIds, registration.origin().instanceId()))
+                      .map(registration -> registration.origin().emitterId())
+                      .filter(
+                          emitterId ->
+                              coverage
+                                  .findProgress(state, emitterId)
+                                  .filter(progress -> progress.sealedThroughMicros() > listedMicros)
+                                  .isEmpty())
+                      .toList();
+              if (!unseenIds.isEmpty()) {
+                requireCurrentSeals(state, listedAt);
+              }
+              return unseenIds;
             });
     return commitRetirements(emitterIds, Retirement.Cause.ORCHESTRATOR);
+  }
+
+  /** A missing seal says nothing about its emitter while a collector stalls or fails over. */
+  private void requireCurrentSeals(ControllerState state, Instant listedAt) throws IOException {
+    Instant now = access.getTime();
+    Instant localListedAt = listedAt.plus(Duration.between(coverage.getClusterTime(), now));
+    Instant requiredAt =
+        Collections.min(
+            List.of(
+                localListedAt.plus(StatusService.SILENCE_THRESHOLD), now.minus(MAX_STATUS_DELAY)));
+    if (!coverage.isProcessedThrough(state, Collections.max(List.of(localListedAt, requiredAt)))
+        || coverage.getLastDepartureAt().plus(StatusService.SILENCE_THRESHOLD).isAfter(now)) {
+      throw new IOException(
+          "a collector is behind or has just failed, so the emitters' latest seals are not known yet");
+    }
   }
 
   /**
@@ -113,6 +138,7 @@ final class RosterService implements EmitterRoster {
             .map(EmitterProgress::sealedThroughMicros)
             .orElse(0L);
     return Math.max(
-        EpochMicros.of(access.getTime()), Math.max(sealMicros, entry.registration().aliveMicros()));
+        EpochMicros.of(coverage.getClusterTime()),
+        Math.max(sealMicros, entry.registration().aliveMicros()));
   }
 }

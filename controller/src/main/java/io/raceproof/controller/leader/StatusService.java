@@ -42,10 +42,14 @@ final class StatusService implements StatusSource {
   /** A process that exits refuses probes before its last seal has reached the controller. */
   private static final Duration LAST_SEAL_DELAY = Duration.ofSeconds(3);
 
+  /** The time that a running node may need to find a new leader. */
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(4);
+
   private static final int MAX_HOT_KEYS = 20;
 
   private final StateAccess access;
   private final Sources sources;
+  private final Instant reportsDueAt;
 
   record Sources(
       String leaderId,
@@ -60,6 +64,7 @@ final class StatusService implements StatusSource {
   StatusService(StateAccess access, Sources sources) {
     this.access = access;
     this.sources = sources;
+    reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
   }
 
   @Override
@@ -104,7 +109,7 @@ final class StatusService implements StatusSource {
           List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
           alerts.addAll(
               Alerts.listAlerts(
-                  access.getTime(),
+                  sources.coverage().getClusterTime(),
                   nodes,
                   emitters,
                   queue,
@@ -138,15 +143,15 @@ final class StatusService implements StatusSource {
     Origin origin = entry.registration().origin();
     Optional<EmitterProgress> progress = sources.coverage().findProgress(state, origin.emitterId());
     Instant startedAt = EpochMicros.toInstant(entry.registration().startMicros());
+    Instant now = sources.coverage().getClusterTime();
     Retirement retirement = entry.retirement();
     if (retirement != null
         && retirement.cause() == Retirement.Cause.PROBE_REFUSED
-        && retirement.atMicros() > EpochMicros.of(access.getTime().minus(LAST_SEAL_DELAY))) {
+        && retirement.atMicros() > EpochMicros.of(now.minus(LAST_SEAL_DELAY))) {
       retirement = null;
     }
     // A final seal covers all later time.
-    long maxSealMicros =
-        retirement == null ? EpochMicros.of(access.getTime()) : retirement.atMicros();
+    long maxSealMicros = retirement == null ? EpochMicros.of(now) : retirement.atMicros();
     Optional<Instant> sealedThrough =
         progress
             .map(
@@ -156,7 +161,8 @@ final class StatusService implements StatusSource {
     EmitterStatus.State emitterState = EmitterStatus.State.RETIRED;
     if (retirement == null) {
       boolean silent =
-          sealedThrough.orElse(startedAt).plus(SILENCE_THRESHOLD).isBefore(access.getTime());
+          sealedThrough.orElse(startedAt).plus(SILENCE_THRESHOLD).isBefore(now)
+              && !sources.coverage().isAwaitingProgress(origin.emitterId());
       emitterState = silent ? EmitterStatus.State.SILENT : EmitterStatus.State.LIVE;
     }
     return new EmitterStatus(
@@ -178,7 +184,10 @@ final class StatusService implements StatusSource {
     Optional<CollectorStatus> collector = sources.coverage().findStatus(state, member);
     NodeStatus.State nodeState = NodeStatus.State.UP;
     if (report.isEmpty()) {
-      nodeState = NodeStatus.State.DOWN;
+      nodeState =
+          access.getTime().isBefore(reportsDueAt)
+              ? NodeStatus.State.UNKNOWN
+              : NodeStatus.State.DOWN;
     } else if (sources.ejections().isEjected(member)) {
       nodeState = NodeStatus.State.EJECTED;
     } else if (sources

@@ -1,6 +1,8 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.Report;
+import io.raceproof.protocol.concurrent.ConcurrencyLimit;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.Proof;
@@ -10,14 +12,19 @@ import java.io.IOException;
 
 /** A report as read under the state's lock. Its blobs are read afterwards, without the lock. */
 record StoredBundle(Finding finding, Report.ProofSummary summary) {
+  /** Shared by all terms, as the heap is. */
+  private static final ConcurrencyLimit READS = new ConcurrencyLimit("reads of proofs", 2);
+
   Proof readProof(StateAccess access) throws IOException {
-    return CompressedJson.decodeValue(access.readBlob(summary.proof()), Proof.class);
+    return readValue(access, summary.proof(), Proof.class);
   }
 
   Bundle readBundle(StateAccess access) throws IOException {
     return new Bundle(
-        finding,
-        CompressedJson.decodeValue(access.readBlob(summary.candidate()), Candidate.class),
-        readProof(access));
+        finding, readValue(access, summary.candidate(), Candidate.class), readProof(access));
+  }
+
+  private static <T> T readValue(StateAccess access, BlobId id, Class<T> type) throws IOException {
+    return READS.runCall(() -> CompressedJson.decodeValue(access.readBlob(id), type));
   }
 }

@@ -48,6 +48,7 @@ public final class RaftNode implements Consensus, Closeable {
     this.settings = settings;
     this.transport = transport;
     this.state = state;
+    SingleVoterCheck.checkStoredGroup(settings, transport);
     replica = new Replica(settings, transport, state);
     supervisor =
         PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);

@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.protocol.batch.EmitterLedger;
@@ -21,8 +22,10 @@ import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +189,77 @@ class MembershipTest {
                 .getService(EmitterRoster.class)
                 .syncEmitters(Set.of("listed"), leader.now.minusSeconds(3)))
         .containsExactly(EmitterStatus.formatId(4));
+  }
+
+  @Test
+  void newLeaderCallsNoNodeDownAndNoEmitterSilentBeforeTheyCouldReport() throws IOException {
+    registerEmitter(1, "pod-a", 3600);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.startTerm();
+
+    assertThat(leader.getStatus().nodes())
+        .extracting(NodeStatus::state)
+        .containsOnly(NodeStatus.State.UNKNOWN);
+    assertThat(leader.getStatus().emitters())
+        .extracting(EmitterStatus::state)
+        .containsOnly(EmitterStatus.State.LIVE);
+    assertThat(leader.getStatus().alerts())
+        .noneMatch(alert -> alert.matches(".*(is down|is silent|No sandbox).*"));
+    leader.advanceSeconds(4);
+    assertThat(leader.getStatus().nodes())
+        .extracting(NodeStatus::state)
+        .containsOnly(NodeStatus.State.DOWN);
+  }
+
+  @Test
+  void silenceIsMeasuredInTheCollectorsTimeIfTheLeadersClockIsWrong() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    EmitterProgress progress = createProgress(1, 5, 100);
+    leader.now = leader.now.plusSeconds(45);
+    leader
+        .getService(CollectorRegistry.class)
+        .sendHeartbeat(
+            new CollectorHeartbeat(
+                FIRST,
+                0,
+                -1,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                new CollectorHealth(Map.of(), 0),
+                new CollectorStatus(
+                    new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, ""),
+                    new CollectorStatus.Windows(0, 0, 0, List.of()),
+                    List.of(progress),
+                    Map.of(),
+                    List.of(),
+                    List.of(),
+                    false,
+                    progress.sealedThroughMicros())));
+
+    assertThat(leader.getStatus().emitters())
+        .extracting(EmitterStatus::state)
+        .containsOnly(EmitterStatus.State.LIVE);
+  }
+
+  @Test
+  void syncRetiresNobodyWhileACollectorStallsOrFailsOver() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of());
+    sendStatus(SECOND, List.of());
+    Instant listedAt = leader.now.plusMillis(1);
+    EmitterRoster roster = leader.getService(EmitterRoster.class);
+    // The emitter's collector is paused. It expires after 3 s, and the emitter needs time to move.
+    for (int second = 1; second <= 13; second++) {
+      leader.advanceSeconds(1);
+      sendStatus(SECOND, List.of());
+      if (second >= 3 && second <= 10) {
+        assertThatThrownBy(() -> roster.syncEmitters(Set.of(), listedAt))
+            .hasMessageContaining("not known yet");
+      }
+    }
+    assertThat(roster.syncEmitters(Set.of(), listedAt)).containsExactly(EmitterStatus.formatId(1));
   }
 
   @Test

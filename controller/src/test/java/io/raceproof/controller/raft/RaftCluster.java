@@ -58,8 +58,7 @@ final class RaftCluster implements AutoCloseable {
     startNode(id, address, voters.stream().filter(voter -> !voter.id().equals(id)).toList());
   }
 
-  private void startNode(String id, String ownAddress, List<Voter> listedVoters)
-      throws IOException {
+  void startNode(String id, String ownAddress, List<Voter> listedVoters) throws IOException {
     states.put(ownAddress, new CommandList());
     nodes.put(
         ownAddress,

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param defects what holds up or invalidates recent windows, among {@code emitters}. A late batch
  *     may overlap windows that were complete before it arrived
  * @param drained whether the collector owns no partition and other collectors hold its batches
+ * @param clockMicros the cluster time, which seals use, when this status was made; 0 if unknown
  */
 public record CollectorStatus(
     Ingestion ingestion,
@@ -20,7 +21,19 @@ public record CollectorStatus(
     Map<Long, Long> acknowledgedByEmitter,
     List<WindowDefect> defects,
     List<HotKey> hotKeys,
-    boolean drained) {
+    boolean drained,
+    long clockMicros) {
+  public CollectorStatus(
+      Ingestion ingestion,
+      Windows windows,
+      List<EmitterProgress> emitters,
+      Map<Long, Long> acknowledgedByEmitter,
+      List<WindowDefect> defects,
+      List<HotKey> hotKeys,
+      boolean drained) {
+    this(ingestion, windows, emitters, acknowledgedByEmitter, defects, hotKeys, drained, 0);
+  }
+
   /**
    * The receiving side of a collector.
    *

@@ -22,7 +22,10 @@ import java.util.Arrays;
  */
 public final class BundleFile {
   public static final String EXTENSION = ".bundle";
-  public static final int MAX_FILE_BYTES = 16 << 20;
+
+  /** Holds any JSON within the limit of {@link CompressedJson}, also if it does not compress. */
+  public static final int MAX_FILE_BYTES = CompressedJson.MAX_DECOMPRESSED_BYTES + (1 << 20);
+
   private static final byte[] MAGIC = "RPBUNDLE".getBytes(UTF_8);
 
   /** Version 1 has no certificate and no severity, and names stores by address. */

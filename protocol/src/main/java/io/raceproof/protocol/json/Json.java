@@ -2,6 +2,7 @@ package io.raceproof.protocol.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -103,13 +104,25 @@ public final class Json {
     @Override
     public void serialize(Bytes value, JsonGenerator generator, SerializerProvider provider)
         throws IOException {
-      generator.writeBinary(value.unwrap());
+      if (provider.getAttribute(SharedValueJson.WriteTable.class)
+          instanceof SharedValueJson.WriteTable table) {
+        table.writeBytes(value, generator);
+      } else {
+        generator.writeBinary(value.unwrap());
+      }
     }
   }
 
   private static final class BytesDeserializer extends JsonDeserializer<Bytes> {
     @Override
     public Bytes deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+          && context.getAttribute(SharedValueJson.ReadTable.class)
+              instanceof SharedValueJson.ReadTable table
+          && parser.getIntValue() >= 0
+          && parser.getIntValue() < table.values().size()) {
+        return table.values().get(parser.getIntValue());
+      }
       return Bytes.wrap(parser.getBinaryValue());
     }
   }

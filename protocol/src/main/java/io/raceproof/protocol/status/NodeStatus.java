@@ -25,7 +25,8 @@ public record NodeStatus(
   /**
    * A {@code DRAINED} collector can be stopped without losing a copy of any batch. An {@code
    * EJECTED} one is outside the map until it passes a load test. A {@code SLOW} one is an outlier
-   * that the others cannot replace.
+   * that the others cannot replace. An {@code UNKNOWN} node has not yet had the time to report to a
+   * new leader.
    */
   public enum State {
     UP,
@@ -33,6 +34,7 @@ public record NodeStatus(
     EJECTED,
     DRAINING,
     DRAINED,
-    DOWN
+    DOWN,
+    UNKNOWN
   }
 }

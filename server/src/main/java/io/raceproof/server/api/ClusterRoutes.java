@@ -20,6 +20,9 @@ final class ClusterRoutes {
   /** A node that has just stopped counts as running until its last report expires. */
   private static final Duration STOP_DETECTION_TIMEOUT = Duration.ofSeconds(6);
 
+  /** Covers the expiry of a paused collector and the failover of its emitters. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(25);
+
   private final StatusSource status;
   private final EmitterRoster roster;
   private final NodeRegistry nodes;
@@ -27,7 +30,7 @@ final class ClusterRoutes {
 
   ClusterRoutes(ApiServer.Backend backend) {
     status = backend.getLeader(StatusSource.class);
-    roster = backend.getLeader(EmitterRoster.class);
+    roster = backend.control().createProxy(EmitterRoster.class, FAILOVER_TIMEOUT);
     nodes = backend.getLeader(NodeRegistry.class);
     controllers = backend.getLeader(ControllerGroup.class);
   }

@@ -8,6 +8,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.concurrent.ConcurrencyLimit;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.FindingKind;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Findings, as JSON, reports, bundles and web pages. */
 final class FindingRoutes {
+  private final ConcurrencyLimit exports = new ConcurrencyLimit("exports", 2);
   private final FindingStore findings;
   private final StatusSource status;
   private final @Nullable Path configurationFile;
@@ -111,8 +113,12 @@ final class FindingRoutes {
   }
 
   private void sendBundle(Context context) throws IOException {
+    exports.runCall(() -> writeBundle(context));
+  }
+
+  private Context writeBundle(Context context) throws IOException {
     Bundle bundle = findings.getBundle(context.pathParam("id"));
-    context
+    return context
         .contentType("application/octet-stream")
         .header(
             "Content-Disposition",

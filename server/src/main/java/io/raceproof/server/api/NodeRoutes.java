@@ -4,7 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
-import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.ExampleHolder;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.finding.SandboxException;
@@ -75,6 +75,10 @@ final class NodeRoutes {
                         List.of(Json.decodeValue(context.bodyAsBytes(), Resource[].class)))),
         Permission.PEER);
     routes.post(
+        ExampleClient.STORED_PATH,
+        context -> ApiServer.sendJson(context, getExamples().listStoredExamples()),
+        Permission.PEER);
+    routes.post(
         ExampleClient.TRACES_PATH,
         context ->
             ApiServer.sendJson(
@@ -95,7 +99,7 @@ final class NodeRoutes {
     }
   }
 
-  private ExampleSource getExamples() throws IOException {
+  private ExampleHolder getExamples() throws IOException {
     return backend.requireCollector().getExamples();
   }
 
@@ -112,6 +116,10 @@ final class NodeRoutes {
         controller == null ? Optional.empty() : controller.findRecoveryProblem();
     if (problem.isPresent()) {
       throw new IOException("this controller has not caught up with the others: " + problem.get());
+    }
+    if (backend.collector().get().filter(collector -> !collector.isReady()).isPresent()) {
+      throw new IOException(
+          "this collector has not joined the map, or a batch or an example still lacks its second copy");
     }
     if (!backend.readiness().getAsBoolean()) {
       throw new IOException("this node has not reached a controller leader recently");

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -76,6 +77,7 @@ final class ApiOptions {
             timeout);
     List<String> failures = new ArrayList<>();
     int unrelatedCount = 0;
+    IOException firstError = null;
     for (String address : addresses) {
       String url = credentialsOption.parseApiUrl(address).toString();
       try {
@@ -87,7 +89,15 @@ final class ApiOptions {
         unrelatedCount++;
       } catch (ConnectException e) {
         failures.add(e.getMessage());
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // This node may be cut off from the controllers. Every request can be repeated.
+        firstError = Objects.requireNonNullElse(firstError, e);
       }
+    }
+    if (firstError != null) {
+      throw firstError;
     }
     String message =
         String.join("; ", failures)

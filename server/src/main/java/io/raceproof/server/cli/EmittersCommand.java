@@ -25,7 +25,9 @@ final class EmittersCommand {
    * Within this time, a running emitter's next seal reaches the controller and prevents its
    * retirement.
    */
-  private static final Duration SEAL_DELAY = Duration.ofSeconds(3);
+  private static final Duration SEAL_DELAY = Duration.ofSeconds(8);
+
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(1);
 
   @Command(
       name = "list",
@@ -71,10 +73,8 @@ final class EmittersCommand {
     Instant listedAt = Collections.min(List.of(now, Files.getLastModifiedTime(file).toInstant()));
     Polling.sleepMillis(
         Math.max(0, Duration.between(Instant.now(), listedAt.plus(SEAL_DELAY)).toMillis()));
-    printRetired(
-        api.sendRequest(
-            "POST", "emitters/sync", new ApiRequests.SyncEmitters(instanceIds, listedAt)),
-        json);
+    ApiRequests.SyncEmitters request = new ApiRequests.SyncEmitters(instanceIds, listedAt);
+    printRetired(api.sendRequest("POST", "emitters/sync", request, FAILOVER_TIMEOUT), json);
   }
 
   private static void printRetired(byte[] response, JsonOption json) {

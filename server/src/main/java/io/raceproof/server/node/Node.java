@@ -3,6 +3,7 @@ package io.raceproof.server.node;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
+import io.raceproof.collector.example.ExampleRepair;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
@@ -26,6 +27,7 @@ import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlClient;
+import io.raceproof.server.rpc.ExampleClient;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.security.TokenKind;
@@ -53,6 +55,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXAMPLE_REPAIR_INTERVAL = Duration.ofMillis(500);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeOptions options;
@@ -108,7 +111,7 @@ public final class Node implements AutoCloseable {
                 configuration,
                 () -> reporter.isReady() && isCollectorReady())));
     if (member.roles().contains(Role.COLLECTOR)) {
-      startCollector(control);
+      startCollector(client, control);
     }
     if (options.sandbox() != null) {
       startSandboxWorker(client, control, options.sandbox(), reporter);
@@ -160,7 +163,7 @@ public final class Node implements AutoCloseable {
     return controller;
   }
 
-  private void startCollector(ControlClient control) throws IOException {
+  private void startCollector(NodeClient client, ControlClient control) throws IOException {
     NodeOptions.Network network = options.network();
     InetSocketAddress address = new InetSocketAddress(network.bindAddress(), network.dataPort());
     Credentials credentials = network.credentials();
@@ -182,6 +185,11 @@ public final class Node implements AutoCloseable {
             control.createProxy(CollectorRegistry.class, Duration.ZERO),
             control.createProxy(CandidateSink.class, Duration.ZERO));
     components.push(started);
+    ExampleRepair repair =
+        started.createExampleRepair(
+            options.member(), peer -> new ExampleClient(client, peer.apiUrl()));
+    components.push(
+        PeriodicTask.start("example-repair", EXAMPLE_REPAIR_INTERVAL, repair::runRoundIfDue));
     collector = started;
     ReaderRegistry readers = control.createProxy(ReaderRegistry.class, Duration.ZERO);
     AtomicLong cursor = new AtomicLong();

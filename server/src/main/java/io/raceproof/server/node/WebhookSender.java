@@ -146,19 +146,16 @@ final class WebhookSender {
               .firstValue("Retry-After")
               .map(this::parseRetryAfter)
               .orElse(Duration.ZERO);
-      nextPostAt =
-          clock
-              .instant()
-              .plus(
-                  Collections.max(
-                      List.of(
-                          MIN_POST_INTERVAL, Collections.min(List.of(delay, MAX_RETRY_AFTER)))));
+      nextPostAt = clock.instant().plus(Collections.min(List.of(delay, MAX_RETRY_AFTER)));
       if (response.statusCode() / 100 != 2) {
         throw new IOException("HTTP status " + response.statusCode());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted during a webhook request");
+    } finally {
+      // A post without a response counts toward the receiver's rate limit too.
+      nextPostAt = Collections.max(List.of(nextPostAt, clock.instant().plus(MIN_POST_INTERVAL)));
     }
   }
 

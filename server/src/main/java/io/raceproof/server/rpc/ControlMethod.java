@@ -1,6 +1,8 @@
 package io.raceproof.server.rpc;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.raceproof.controller.Controller;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
@@ -11,12 +13,16 @@ import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.json.SharedValueJson;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -53,18 +59,30 @@ public record ControlMethod(Method method) {
   /** Serves one request on this node's controller. */
   public byte[] handleRequest(Controller controller, byte[] body) throws IOException {
     Object service = controller.getService(method.getDeclaringClass());
-    JsonNode array = Json.decodeValue(body, JsonNode.class);
+    Object[] arguments;
+    try {
+      arguments = SharedValueJson.readValue(new ByteArrayInputStream(body), this::decodeArguments);
+    } catch (IOException e) {
+      throw new FormatException(
+          "malformed arguments of " + method.getName() + ": " + e.getMessage(), e);
+    }
+    return SharedValueJson.encodeValue(invokeMethod(service, arguments));
+  }
+
+  private Object[] decodeArguments(ObjectReader reader, JsonParser parser) throws IOException {
     Type[] types = method.getGenericParameterTypes();
-    if (!array.isArray() || array.size() != types.length) {
+    List<@Nullable Object> arguments = new ArrayList<>();
+    if (parser.currentToken() == JsonToken.START_ARRAY) {
+      while (parser.nextToken() != JsonToken.END_ARRAY && arguments.size() < types.length) {
+        arguments.add(
+            reader.forType(Json.MAPPER.constructType(types[arguments.size()])).readValue(parser));
+      }
+    }
+    if (parser.currentToken() != JsonToken.END_ARRAY || arguments.size() != types.length) {
       throw new IllegalArgumentException(
           method.getName() + " takes an array of " + types.length + " arguments");
     }
-    Object[] arguments = new Object[types.length];
-    Arrays.setAll(
-        arguments,
-        index ->
-            Json.MAPPER.convertValue(array.get(index), Json.MAPPER.constructType(types[index])));
-    return Json.MAPPER.writeValueAsBytes(invokeMethod(service, arguments));
+    return arguments.toArray();
   }
 
   @Nullable Object invokeMethod(Object service, Object[] arguments) throws IOException {
@@ -81,11 +99,17 @@ public record ControlMethod(Method method) {
   NodeClient.Request encodeRequest(Object[] arguments) {
     var array = Json.MAPPER.createArrayNode();
     Stream.of(arguments).forEach(array::addPOJO);
-    return NodeClient.Request.post(PATH + method.getName(), Json.encodeValue(array), getTimeout());
+    return NodeClient.Request.post(
+        PATH + method.getName(), SharedValueJson.encodeValue(array), getTimeout());
   }
 
   @Nullable Object decodeResult(byte[] body) throws IOException {
-    return Json.MAPPER.readValue(body, Json.MAPPER.constructType(method.getGenericReturnType()));
+    return SharedValueJson.<@Nullable Object>readValue(
+        new ByteArrayInputStream(body),
+        (reader, parser) ->
+            reader
+                .forType(Json.MAPPER.constructType(method.getGenericReturnType()))
+                .readValue(parser));
   }
 
   /** A heartbeat must leave a paused leader before its successor declares the sender dead. */
@@ -93,6 +117,7 @@ public record ControlMethod(Method method) {
     return switch (method.getName()) {
       case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(2);
       case "addController", "removeController" -> Duration.ofMinutes(2);
+      case "completeJob", "getBundle" -> Duration.ofSeconds(20);
       default -> Duration.ofSeconds(6);
     };
   }

@@ -1,6 +1,6 @@
 package io.raceproof.server.rpc;
 
-import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.ExampleHolder;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.json.Json;
@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.NoSuchElementException;
 
 /** The examples of the collector at {@code url}. Thread-safe. */
-public record ExampleClient(NodeClient client, String url) implements ExampleSource {
+public record ExampleClient(NodeClient client, String url) implements ExampleHolder {
+  public static final String STORED_PATH = "/internal/examples/stored";
   public static final String EXAMPLES_PATH = "/internal/examples";
   public static final String TRACES_PATH = EXAMPLES_PATH + "/traces";
 
@@ -24,6 +25,19 @@ public record ExampleClient(NodeClient client, String url) implements ExampleSou
   @Override
   public List<Trace> readTraces(long traceId) throws IOException {
     return List.of(sendRequest(TRACES_PATH, traceId, Trace[].class));
+  }
+
+  /** A collector of a release without this request holds no example that could be copied. */
+  @Override
+  public List<Example> listStoredExamples() throws IOException {
+    try {
+      return List.of(sendRequest(STORED_PATH, List.of(), Example[].class));
+    } catch (IOException e) {
+      if (e.getCause() instanceof NoSuchElementException) {
+        return List.of();
+      }
+      throw e;
+    }
   }
 
   private <T> T sendRequest(String path, Object body, Class<T> replyType) throws IOException {

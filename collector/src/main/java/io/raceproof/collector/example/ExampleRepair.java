@@ -1,0 +1,184 @@
+package io.raceproof.collector.example;
+
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.ExampleHolder;
+import io.raceproof.protocol.cluster.ExampleSource.Example;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.KeyTemplate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps each example on two collectors that do not drain. Examples outlive their batches, and a
+ * start-up call recurs only when its service restarts. In each round, a collector compares all
+ * holders' lists and copies what has too few holders.
+ *
+ * <p>Thread-safe. One thread calls {@link #runRoundIfDue}.
+ */
+public final class ExampleRepair {
+  private static final int COPY_COUNT = 2;
+
+  /** With a stable map, a round runs at every this many calls. */
+  private static final int CALLS_PER_IDLE_ROUND = 240;
+
+  private final Member self;
+  private final ExampleService local;
+  private final Supplier<ClusterMap> maps;
+  private final Function<Member, ExampleHolder> holders;
+  private long repairedEpoch = -1;
+  private int idleCallCount;
+  private volatile boolean recovered;
+  private volatile long drainedEpoch = -1;
+
+  /** Of two examples with one key, the one with the higher rank replaces the other. */
+  private record SiteKey(long siteId, String store, KeyTemplate keys) {
+    static SiteKey of(Example example) {
+      return new SiteKey(example.site().id(), example.site().store(), example.site().keys());
+    }
+  }
+
+  private record Copy(Member holder, Example example) {}
+
+  public ExampleRepair(
+      Member self,
+      ExampleService local,
+      Supplier<ClusterMap> maps,
+      Function<Member, ExampleHolder> holders) {
+    this.self = self;
+    this.local = local;
+    this.maps = maps;
+    this.holders = holders;
+  }
+
+  /** Whether this process has copied every example that had too few holders when it joined. */
+  public boolean isRecovered() {
+    return recovered;
+  }
+
+  /** Whether, under the current map, the other collectors hold every example of this one. */
+  public boolean isDrained() {
+    return drainedEpoch == maps.get().epoch();
+  }
+
+  /** Throws if a collector of the map does not answer, and repeats the round at the next call. */
+  public void runRoundIfDue() throws IOException {
+    ClusterMap map = maps.get();
+    Set<String> ownerIds = Set.copyOf(map.partitionOwners());
+    List<Member> active =
+        map.collectors().stream().filter(member -> ownerIds.contains(member.id())).toList();
+    boolean stable = map.epoch() == repairedEpoch && active.size() == map.collectors().size();
+    if (map.findCollector(self.incarnation()).isEmpty()
+        || (stable && ++idleCallCount < CALLS_PER_IDLE_ROUND)) {
+      return;
+    }
+    Collection<List<Copy>> sites = listBestCopies(map);
+    if (ownerIds.contains(self.id())) {
+      if (!copyExamples(sites.stream().filter(copies -> isNextHolder(copies, active)).toList())) {
+        return;
+      }
+    } else {
+      boolean drained =
+          sites.stream()
+              .filter(this::isHeldLocally)
+              .allMatch(copies -> countMissingCopies(copies, active) <= 0);
+      drainedEpoch = drained ? map.epoch() : -1;
+    }
+    recovered = true;
+    repairedEpoch = map.epoch();
+    idleCallCount = 0;
+  }
+
+  /** Returns, for each site, the copies with its highest rank. */
+  private Collection<List<Copy>> listBestCopies(ClusterMap map) throws IOException {
+    Map<SiteKey, List<Copy>> copiesBySite = new HashMap<>();
+    for (Member member : map.collectors()) {
+      for (Example example :
+          (isSelf(member) ? local : holders.apply(member)).listStoredExamples()) {
+        List<Copy> copies =
+            copiesBySite.computeIfAbsent(SiteKey.of(example), key -> new ArrayList<>());
+        copies.removeIf(copy -> copy.example.site().rank() < example.site().rank());
+        if (copies.isEmpty() || copies.get(0).example.site().rank() == example.site().rank()) {
+          copies.add(new Copy(member, example));
+        }
+      }
+    }
+    return copiesBySite.values();
+  }
+
+  /**
+   * A new process takes every copy that is missing, so that its readiness depends on no peer's
+   * round.
+   */
+  private boolean isNextHolder(List<Copy> copies, List<Member> active) {
+    long missingCount = countMissingCopies(copies, active);
+    if (missingCount <= 0 || isHeldLocally(copies)) {
+      return false;
+    }
+    long siteId = copies.get(0).example.site().id();
+    Set<String> heldDomains = getActiveDomains(copies, active);
+    List<Member> eligible =
+        active.stream().filter(member -> !heldDomains.contains(member.failureDomain())).toList();
+    return eligible.stream()
+        .sorted(
+            Comparator.comparingLong(
+                member -> Hashing.combineHashes(siteId, Hashing.hashText(member.id()))))
+        .limit(recovered ? missingCount : eligible.size())
+        .anyMatch(this::isSelf);
+  }
+
+  private static long countMissingCopies(List<Copy> copies, List<Member> active) {
+    return Math.min(COPY_COUNT, active.stream().map(Member::failureDomain).distinct().count())
+        - getActiveDomains(copies, active).size();
+  }
+
+  private static Set<String> getActiveDomains(List<Copy> copies, List<Member> active) {
+    return copies.stream()
+        .map(Copy::holder)
+        .filter(active::contains)
+        .map(Member::failureDomain)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns false if a holder has replaced an example since it listed it. */
+  private boolean copyExamples(List<List<Copy>> sites) throws IOException {
+    record Source(Member holder, long traceId) {}
+    Map<Source, List<Example>> examplesBySource = new LinkedHashMap<>();
+    for (List<Copy> copies : sites) {
+      Copy copy = copies.get(0);
+      examplesBySource
+          .computeIfAbsent(
+              new Source(copy.holder, copy.example.traceId()), key -> new ArrayList<>())
+          .add(copy.example);
+    }
+    boolean complete = true;
+    for (Map.Entry<Source, List<Example>> entry : examplesBySource.entrySet()) {
+      List<Trace> traces = holders.apply(entry.getKey().holder).readTraces(entry.getKey().traceId);
+      if (traces.isEmpty()) {
+        complete = false;
+      } else {
+        local.storeCopy(entry.getValue(), traces);
+      }
+    }
+    return complete;
+  }
+
+  private boolean isHeldLocally(List<Copy> copies) {
+    return copies.stream().map(Copy::holder).anyMatch(this::isSelf);
+  }
+
+  private boolean isSelf(Member member) {
+    return member.incarnation() == self.incarnation();
+  }
+}

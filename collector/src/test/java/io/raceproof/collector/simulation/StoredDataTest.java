@@ -1,0 +1,160 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.status.EmitterStatus;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What an operator's procedures, and large values, must not lose. */
+class StoredDataTest {
+  private final Simulation simulation = new Simulation(1, Mutation.NONE);
+  private final SimulatedCluster cluster = simulation.cluster;
+  private final EventQueue queue = cluster.queue;
+
+  @Test
+  void emptyCollectorIsNotReadyWhileItsPeersCannotRestoreTheCopies() {
+    // A retained witness keeps the batches from expiring during the wait.
+    cluster.controller.setRetaining(true);
+    cluster.controller.setAccepting(false);
+    simulation.workload.startRace();
+    queue.runFor(10 * SECOND);
+    SimulatedCollector restarted = cluster.collectors.get(0);
+    restarted.losePower();
+    restarted.installEmptyDisk();
+    cluster.collectors.forEach(collector -> collector.getDisk().setFull(true));
+    restarted.startProcess();
+    queue.runFor(65 * SECOND);
+    assertThat(restarted.node.isReady()).isFalse();
+
+    cluster.collectors.forEach(collector -> collector.getDisk().setFull(false));
+    queue.runFor(20 * SECOND);
+    assertThat(restarted.node.isReady()).isTrue();
+  }
+
+  @Test
+  void drainCopiesTheBatchesWhoseOtherCopyIsCorrupt() {
+    queue.runFor(10 * SECOND);
+    SimulatedCollector drained = cluster.collectors.get(0);
+    List<SimulatedCollector> others = cluster.collectors.stream().skip(1).toList();
+    List<byte[]> batches =
+        cluster.history.batches.values().stream()
+            .filter(History.SentBatch::isAcknowledged)
+            .map(sent -> sent.batch.bytes().unwrap())
+            .filter(drained.getDisk()::hasSynced)
+            .toList();
+    others.forEach(other -> batches.forEach(other.getDisk()::corruptPayload));
+
+    cluster.controller.setDraining(drained.host, true);
+    for (int step = 0; step < 2000 && !isDrained(drained); step++) {
+      queue.runFor(SECOND / 100);
+    }
+
+    assertThat(isDrained(drained)).isTrue();
+    assertThat(batches)
+        .isNotEmpty()
+        .allMatch(
+            batch ->
+                others.stream().filter(other -> other.getDisk().hasSynced(batch)).count() >= 2);
+  }
+
+  @Test
+  void connectedEmitterIsRegisteredAgainAfterTheControllersAreRestored() throws IOException {
+    byte[] backup = cluster.controller.createBackup();
+    SimulatedEmitter added = cluster.addEmitter("service0");
+    queue.runFor(10 * SECOND);
+
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    queue.runFor(2 * SECOND);
+    cluster.controller.restoreBackup(backup);
+    endOutage.run();
+    queue.runFor(2 * SECOND);
+
+    assertThat(cluster.controller.findRosterEntry(added.origin.emitterId())).isPresent();
+  }
+
+  @Test
+  void restoredControllersDoNotReuseAnEpochForAnotherMap() throws IOException {
+    byte[] backup = cluster.controller.createBackup();
+    SimulatedCollector restarted = cluster.collectors.get(0);
+    List<SimulatedCollector> others = cluster.collectors.stream().skip(1).toList();
+    restarted.losePower();
+    restarted.startProcess();
+    queue.runFor(3 * SECOND);
+
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    restarted.losePower();
+    queue.runFor(2 * SECOND);
+    others.forEach(other -> other.process.setPaused(true));
+    cluster.controller.restoreBackup(backup);
+    endOutage.run();
+    restarted.startProcess();
+    queue.runFor(SECOND);
+    others.forEach(other -> other.process.setPaused(false));
+    queue.runFor(5 * SECOND);
+
+    assertThat(cluster.collectors)
+        .map(collector -> collector.node.getMap())
+        .containsOnly(cluster.controller.getMap());
+  }
+
+  @Test
+  void emitterThatLivedWithoutALeaderIsRetiredAfterTheCollectorsRestart() {
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    SimulatedEmitter added = cluster.addEmitter("service0");
+    simulation.workload.emitRead(added, Bytes.EMPTY);
+    queue.runFor(5 * SECOND);
+    added.process.killProcess();
+    queue.runFor(2 * SECOND);
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    cluster.collectors.forEach(SimulatedCollector::startProcess);
+    endOutage.run();
+    queue.runFor(10 * SECOND);
+
+    assertThat(cluster.controller.findEmitterStatus(added.origin.emitterId()))
+        .hasValueSatisfying(
+            status -> {
+              assertThat(status.state()).isEqualTo(EmitterStatus.State.RETIRED);
+              assertThat(status.events().analyzed()).isPositive();
+            });
+  }
+
+  @Test
+  void largeCandidatesWaitInTheLogInsteadOfTheHeap() {
+    cluster.controller.setRetaining(true);
+    cluster.controller.setAccepting(false);
+    simulation.workload.requestBody = Bytes.wrap(new byte[1_500_000]);
+    for (int count = 0; count < 64; count++) {
+      simulation.workload.startRace();
+      queue.runFor(SECOND / 2);
+    }
+    queue.runFor(5 * SECOND);
+    cluster.collectors.forEach(collector -> collector.failedSubmissions = new HashSet<>());
+    cluster.controller.setAccepting(true);
+    queue.runFor(3 * SECOND);
+
+    // Each candidate has 3 MB, and the budget is 32 MiB.
+    assertThat(cluster.collectors)
+        .allSatisfy(collector -> assertThat(collector.failedSubmissions).hasSizeBetween(1, 12));
+    cluster.collectors.forEach(collector -> collector.failedSubmissions = null);
+    queue.runFor(15 * SECOND);
+    assertThat(cluster.history.listCompleteKeyHashes())
+        .containsAll(simulation.workload.races.stream().map(Workload.Race::keyHash).toList());
+  }
+
+  private boolean isDrained(SimulatedCollector collector) {
+    return cluster
+        .controller
+        .findStatus(collector.host)
+        .filter(CollectorStatus::drained)
+        .isPresent();
+  }
+}
