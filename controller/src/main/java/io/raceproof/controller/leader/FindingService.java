@@ -55,6 +55,7 @@ final class FindingService implements FindingStore {
 
   private final StateAccess access;
   private final AdmissionService admission;
+  private final Announcements announcements;
   private final Supplier<Configuration> configuration;
 
   FindingService(
@@ -62,6 +63,7 @@ final class FindingService implements FindingStore {
     this.access = access;
     this.admission = admission;
     this.configuration = configuration;
+    announcements = new Announcements(access, this::describeGroup);
   }
 
   @Override
@@ -103,7 +105,9 @@ final class FindingService implements FindingStore {
             : match.variants();
     return new FindingDetail(
         match.finding(),
-        match.bundle().isPresent() ? match.bundle().get().readProof(access).toDisplayForm() : null,
+        match.bundle().isPresent() && !match.bundle().get().proofLost()
+            ? match.bundle().get().readProof(access).toDisplayForm()
+            : null,
         variants.size() > 1 ? variants : List.of(),
         match.sites());
   }
@@ -175,25 +179,15 @@ final class FindingService implements FindingStore {
 
   @Override
   public List<Finding> listUnannouncedFindings() throws IOException {
-    return access.readLinearizable(
-        state ->
-            state.getReports().listReports().stream()
-                .filter(FindingService::startsGroup)
-                .map(report -> ReportGroup.of(state, report))
-                .filter(group -> !group.isAnnounced())
-                .map(this::describeGroup)
-                .filter(finding -> finding.state() == FindingState.CONFIRMED)
-                .sorted(SEVERE_AND_NEW_FIRST)
-                .toList());
+    return announcements.listUnannounced().stream().sorted(SEVERE_AND_NEW_FIRST).toList();
   }
 
   @Override
   public void markAnnounced(String id) throws IOException {
-    access.commitCommand(
-        new StateCommand.MarkAnnounced(
-            access.callLocked(
-                state ->
-                    findGroup(state, id).map(group -> group.getPrimary().getId()).orElse(id))));
+    Optional<ReportGroup> group = access.callLocked(state -> findGroup(state, id));
+    if (group.isPresent()) {
+      announcements.markAnnounced(group.get());
+    }
   }
 
   static Map<FindingState, Integer> countStates(List<Finding> findings) {
@@ -296,12 +290,9 @@ final class FindingService implements FindingStore {
                     .mapToObj(
                         index ->
                             new StoredBundle(
-                                describeVariants(group).get(index),
-                                group.reports().get(index).getProof()))
+                                describeVariants(group).get(index), group.reports().get(index)))
                     .findFirst()
-                    .orElseGet(
-                        () ->
-                            new StoredBundle(describeGroup(group), group.getPrimary().getProof())));
+                    .orElseGet(() -> new StoredBundle(describeGroup(group), group.getPrimary())));
   }
 
   private static SignatureHistory requireSignature(ControllerState state, String id) {

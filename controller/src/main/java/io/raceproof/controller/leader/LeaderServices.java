@@ -27,6 +27,7 @@ public final class LeaderServices {
   private final AdmissionService admission;
   private final ReportReviewer reviewer;
   private final RetryService retries;
+  private final LostBlobReviewer lostBlobs;
   private final List<Object> services;
   private Instant nextSaveAt;
   private Instant nextReviewAt;
@@ -47,6 +48,7 @@ public final class LeaderServices {
     admission = new AdmissionService(access, nodes, untested);
     reviewer = new ReportReviewer(access, nodes, coverage);
     retries = new RetryService(access, nodes);
+    lostBlobs = new LostBlobReviewer(access, blobs);
     FindingService findings = new FindingService(access, admission, configuration);
     StatusService status =
         new StatusService(
@@ -92,6 +94,7 @@ public final class LeaderServices {
     Instant now = access.getTime();
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);
+      lostBlobs.reviewBlobs();
       reviewer.enqueueReruns();
       retries.enqueueRetries();
       reviewer.markLateEvidence();

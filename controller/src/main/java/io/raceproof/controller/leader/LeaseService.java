@@ -56,7 +56,7 @@ final class LeaseService implements ReplayQueue {
           state
               .getReports()
               .findReport(job.groupId())
-              .map(report -> new StoredBundle(report.toFinding(), report.getProof()))
+              .map(report -> new StoredBundle(report.toFinding(), report))
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listReportedProofs(state, job));

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class NodeService implements NodeRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration MAX_REPORT_GAP = Duration.ofSeconds(1);
   private static final Duration RETENTION = Duration.ofDays(1);
 
   /** Workers hold no data, and an orchestrator gives each replacement a new id. */
@@ -89,6 +90,13 @@ final class NodeService implements NodeRegistry {
     return Optional.ofNullable(reports.get(nodeId))
         .filter(received -> received.receivedAt().isAfter(cutoff))
         .map(ReceivedReport::report);
+  }
+
+  /** Whether the node's last report is older than two of their intervals. */
+  boolean hasMissedReports(String nodeId) {
+    ReceivedReport received = reports.get(nodeId);
+    return received == null
+        || received.receivedAt().plus(MAX_REPORT_GAP).isBefore(access.getTime());
   }
 
   List<NodeReport.Sandbox> listSandboxes() {

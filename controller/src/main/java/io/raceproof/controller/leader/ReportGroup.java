@@ -16,6 +16,7 @@ record ReportGroup(List<Report> reports) {
           .thenComparing(report -> report.getState() != FindingState.INCONCLUSIVE)
           .thenComparing(report -> report.getState() != FindingState.BENIGN)
           .thenComparing(Report::getSeverity, Comparator.reverseOrder())
+          .thenComparing(Report::isProofLost)
           .thenComparing(report -> report.getProof().evidence() != Evidence.OBSERVED);
 
   static ReportGroup of(ControllerState state, Report report) {

@@ -42,6 +42,7 @@ final class ReportReviewer {
                       report ->
                           hasNewBuild(report, builds)
                               || settings.filter(report::hasOutdatedSettings).isPresent())
+                  .filter(report -> !report.isProofLost())
                   .map(Report::getId)
                   .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
                   .limit(Math.max(0, MAX_QUEUED_RERUNS - queuedCount))

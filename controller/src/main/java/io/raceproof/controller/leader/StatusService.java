@@ -107,6 +107,7 @@ final class StatusService implements StatusSource {
               new ServiceAssessment(listCatalogServices(reports), sources.coverage().listProgress())
                   .assessServices(emitters);
           List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
+          alerts.addAll(LostBlobReviewer.listAlerts(state));
           alerts.addAll(
               Alerts.listAlerts(
                   sources.coverage().getClusterTime(),
@@ -189,7 +190,11 @@ final class StatusService implements StatusSource {
               ? NodeStatus.State.UNKNOWN
               : NodeStatus.State.DOWN;
     } else if (sources.ejections().isEjected(member)) {
-      nodeState = NodeStatus.State.EJECTED;
+      // Peers eject a killed collector before its last report expires.
+      nodeState =
+          sources.nodes().hasMissedReports(member.id())
+              ? NodeStatus.State.UNKNOWN
+              : NodeStatus.State.EJECTED;
     } else if (sources
         .ejections()
         .findOutlier(state.getMembership().getMap(), access.getTime())

@@ -11,15 +11,25 @@ import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 
 /** A report as read under the state's lock. Its blobs are read afterwards, without the lock. */
-record StoredBundle(Finding finding, Report.ProofSummary summary) {
+record StoredBundle(Finding finding, Report.ProofSummary summary, boolean proofLost) {
   /** Shared by all terms, as the heap is. */
   private static final ConcurrencyLimit READS = new ConcurrencyLimit("reads of proofs", 2);
+
+  StoredBundle(Finding finding, Report report) {
+    this(finding, report.getProof(), report.isProofLost());
+  }
 
   Proof readProof(StateAccess access) throws IOException {
     return readValue(access, summary.proof(), Proof.class);
   }
 
   Bundle readBundle(StateAccess access) throws IOException {
+    if (proofLost) {
+      throw new IllegalArgumentException(
+          "no controller holds the proof of finding "
+              + finding.id()
+              + "; it has a bundle again once its race recurs");
+    }
     return new Bundle(
         finding, readValue(access, summary.candidate(), Candidate.class), readProof(access));
   }

@@ -150,7 +150,11 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.DeleteFinding delete) {
       replays.deleteFinding(delete.id());
     } else if (command instanceof StateCommand.MarkAnnounced mark) {
-      getReports().findReport(mark.reportId()).ifPresent(Report::markAnnounced);
+      getReports()
+          .findReport(mark.reportId())
+          .ifPresent(report -> report.setAnnounced(!mark.cleared()));
+    } else if (command instanceof StateCommand.UpdateLostBlobs update) {
+      new LostBlobTransition(this, update).applyUpdate();
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());
     }

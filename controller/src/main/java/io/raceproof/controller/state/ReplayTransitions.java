@@ -223,7 +223,7 @@ final class ReplayTransitions {
     reports.removeReport(report);
   }
 
-  private void removeSignatures(Report report) {
+  void removeSignatures(Report report) {
     for (SignatureHistory history : List.copyOf(signatures.listHistories())) {
       if (history.findReport(reports).filter(report::equals).isPresent()) {
         removeSignature(history);

@@ -70,6 +70,7 @@ public final class Report {
   private @Nullable Long rerunSettingsFingerprint;
 
   private boolean announced;
+  private boolean proofLost;
   private String rerunNote = "";
   private String lateEvidence = "";
 
@@ -150,7 +151,7 @@ public final class Report {
 
   /** Returns the hashes of proofs that {@link #addProof} would not store. */
   public List<Long> listRedundantProofs() {
-    if (fixed || benign || linesHash == null) {
+    if (fixed || benign || proofLost || linesHash == null) {
       return List.of();
     }
     List<Long> hashes = new ArrayList<>();
@@ -191,13 +192,28 @@ public final class Report {
     return announced;
   }
 
+  /** Whether no controller holds one of the proof's blobs. */
+  public boolean isProofLost() {
+    return proofLost;
+  }
+
+  void setProofLost(boolean lost) {
+    proofLost = lost;
+  }
+
   public boolean hasLateEvidence() {
     return !lateEvidence.isEmpty();
   }
 
   public Finding toFinding() {
     String reason =
-        Stream.of(fixed || benign ? "" : "a replay reproduced the harm", rerunNote, lateEvidence)
+        Stream.of(
+                fixed || benign ? "" : "a replay reproduced the harm",
+                rerunNote,
+                lateEvidence,
+                proofLost
+                    ? "no controller holds its proof any more, so it has no bundle until it is proven again"
+                    : "")
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("; "));
     Diagnosis diagnosis = proof.diagnosis();
@@ -278,9 +294,12 @@ public final class Report {
     }
     if (fixed
         || benign
+        || proofLost
         || added.equals(proof)
         || isStronger(added.diagnosis().severity(), added.evidence())) {
+      announced &= added.diagnosis().severity().compareTo(getSeverity()) <= 0;
       proof = added;
+      proofLost = false;
       buildFingerprints = new TreeMap<>(command.buildFingerprints());
       linesHash = command.proof().linesHash();
       lateEvidence = "";
@@ -340,8 +359,8 @@ public final class Report {
     lateEvidence = "the witness's windows became incomplete afterwards: " + description;
   }
 
-  void markAnnounced() {
-    announced = true;
+  void setAnnounced(boolean value) {
+    announced = value;
   }
 
   private void markReproduced(Instant at) {

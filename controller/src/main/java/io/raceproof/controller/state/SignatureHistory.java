@@ -212,6 +212,12 @@ public final class SignatureHistory {
     occurrenceCount += count;
   }
 
+  /** Makes the class of {@code job} untested again. */
+  void forgetCandidate(Job job) {
+    kept.removeWitness(job.witness());
+    classes.remove(getClassHistory(job.witness()));
+  }
+
   void markIncomplete(StateCommand.MarkIncomplete mark) {
     // A candidate whose traces are gone says less than the one that is stored.
     if (incomplete == null || !mark.conflict().resources().isEmpty()) {

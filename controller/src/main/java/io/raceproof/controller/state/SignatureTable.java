@@ -91,7 +91,7 @@ public final class SignatureTable {
     updateHistory(history, () -> history.recordProof(job, command));
   }
 
-  private void updateHistory(SignatureHistory history, Runnable update) {
+  void updateHistory(SignatureHistory history, Runnable update) {
     totalClassCount -= history.countTestedClasses();
     keptBytes -= history.getKeptCandidates().countBytes();
     update.run();

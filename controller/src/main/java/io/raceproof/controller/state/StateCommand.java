@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.ConfirmJob.class, name = "confirm_job"),
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
   @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
+  @JsonSubTypes.Type(value = StateCommand.UpdateLostBlobs.class, name = "update_lost_blobs"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
 public sealed interface StateCommand {
@@ -123,7 +124,16 @@ public sealed interface StateCommand {
   /** {@code id} is a report's or a signature's. */
   record DeleteFinding(String id) implements StateCommand {}
 
-  record MarkAnnounced(String reportId) implements StateCommand {}
+  /** With {@code cleared}, the report is to be announced again. */
+  record MarkAnnounced(String reportId, boolean cleared) implements StateCommand {
+    public MarkAnnounced(String reportId) {
+      this(reportId, false);
+    }
+  }
+
+  /** No controller holds {@code lostIds}, and the proofs of {@code restoredReportIds} are back. */
+  record UpdateLostBlobs(List<BlobId> lostIds, List<String> restoredReportIds, Instant at)
+      implements StateCommand {}
 
   record ProbeAnswer(long emitterId, String collectorId) {}
 

@@ -4,6 +4,7 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Blobs without a disk or peers. */
 final class InMemoryBlobStore implements BlobStore {
   private final Map<BlobId, byte[]> contents = new ConcurrentHashMap<>();
+  private final Set<BlobId> lostIds = new HashSet<>();
 
   @Override
   public BlobId storeBlob(byte[] content) {
@@ -29,6 +31,17 @@ final class InMemoryBlobStore implements BlobStore {
   @Override
   public boolean isVerified(BlobId id) {
     return contents.containsKey(id);
+  }
+
+  @Override
+  public Set<BlobId> getLostBlobs() {
+    return Set.copyOf(lostIds);
+  }
+
+  /** Returns the content of {@code id}. */
+  byte[] loseBlob(BlobId id) {
+    lostIds.add(id);
+    return contents.remove(id);
   }
 
   void retainBlobs(Set<BlobId> ids) {

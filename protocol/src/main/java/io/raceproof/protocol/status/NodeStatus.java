@@ -26,7 +26,7 @@ public record NodeStatus(
    * A {@code DRAINED} collector can be stopped without losing a copy of any batch. An {@code
    * EJECTED} one is outside the map until it passes a load test. A {@code SLOW} one is an outlier
    * that the others cannot replace. An {@code UNKNOWN} node has not yet had the time to report to a
-   * new leader.
+   * new leader, or is outside the map and has just stopped reporting.
    */
   public enum State {
     UP,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.document.Labels;
@@ -101,7 +102,10 @@ final class WebhookSender {
     String url = getBaseUrl(webhook) + "/findings/" + finding.id();
     postPayload(
         webhook,
-        finding.id() + "@" + finding.confirmedAt(),
+        finding.id()
+            + "@"
+            + finding.confirmedAt()
+            + (finding.severity() == Severity.LOW ? "-low" : ""),
         new Payload(formatText(finding, url), url, finding));
   }
 

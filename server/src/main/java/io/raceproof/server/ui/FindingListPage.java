@@ -94,7 +94,12 @@ public final class FindingListPage {
         tabs,
         renderFilters(query, state),
         page.findings().isEmpty()
-            ? p("No finding matches.").withClass("empty")
+            ? (page.matchCount() == 0
+                    ? p("No finding matches.")
+                    : p(
+                        text("This page is past the last finding. "),
+                        a("Go to the first page").withHref(formatUrl(query, state, 0))))
+                .withClass("empty")
             : each(renderTable(page.findings(), reports), renderPager(query, state, page)));
   }
 
@@ -111,6 +116,8 @@ public final class FindingListPage {
             label(text("Harm"), renderChoice("harm", Harm.values(), query.harm())),
             label(text("Severity"), renderChoice("severity", Severity.values(), query.severity())))
         .with(button("Filter"))
+        // A browser would otherwise restore fields that the page does not apply.
+        .attr("autocomplete", "off")
         .withAction("/");
   }
 

@@ -1,10 +1,12 @@
 package io.raceproof.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.server.config.ServerConfiguration;
+import io.raceproof.server.rpc.ApiError;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
 import java.io.IOException;
@@ -14,12 +16,25 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WebhookSenderTest {
   private static final Instant START = Instant.parse("2027-01-08T00:00:00Z");
+
+  @Test
+  void postWithoutAResponseDelaysTheNext() throws IOException {
+    try (StubServer receiver = new StubServer(exchange -> exchange.close())) {
+      var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
+      WebhookSender sender = new WebhookSender("http://node", () -> START);
+
+      assertThatThrownBy(() -> sender.postPayload(webhook, "id", new ApiError("payload")))
+          .isInstanceOf(IOException.class);
+      assertThat(sender.mayPost()).isFalse();
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"30, 31000", "'Fri, 08 Jan 2027 00:00:20 GMT', 20000", "malformed, 2000"})

@@ -1,0 +1,90 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Report;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Decides which findings the webhook must post. */
+final class Announcements {
+  private final StateAccess access;
+  private final Function<ReportGroup, Finding> describer;
+
+  /** By finding id, the severity in the last listing. Guarded by the state's lock. */
+  private final Map<String, Severity> listedSeverities = new HashMap<>();
+
+  /** {@code describer} applies the configuration's suppressions. */
+  Announcements(StateAccess access, Function<ReportGroup, Finding> describer) {
+    this.access = access;
+    this.describer = describer;
+  }
+
+  List<Finding> listUnannounced() throws IOException {
+    List<StateCommand> commands = new ArrayList<>();
+    List<Finding> findings = access.readLinearizable(state -> selectUnannounced(state, commands));
+    for (StateCommand command : commands) {
+      access.commitCommand(command);
+    }
+    return findings;
+  }
+
+  /** Marks the variants that a post covered. The finding may have become more severe during it. */
+  void markAnnounced(ReportGroup group) throws IOException {
+    List<String> reportIds =
+        access.callLocked(
+            state ->
+                listCoveredIds(
+                    group,
+                    listedSeverities.getOrDefault(group.reports().get(0).getId(), Severity.HIGH)));
+    for (String reportId : reportIds) {
+      access.commitCommand(new StateCommand.MarkAnnounced(reportId));
+    }
+  }
+
+  private List<Finding> selectUnannounced(ControllerState state, List<StateCommand> commands) {
+    List<Finding> findings = new ArrayList<>();
+    listedSeverities.clear();
+    for (Report first : state.getReports().listReports()) {
+      if (!first.getId().equals(first.getGroupId())) {
+        continue;
+      }
+      ReportGroup group = ReportGroup.of(state, first);
+      Finding finding = describer.apply(group);
+      if (finding.state() == FindingState.SUPPRESSED) {
+        group.reports().stream()
+            .filter(Report::isAnnounced)
+            .forEach(
+                report ->
+                    commands.add(
+                        new StateCommand.MarkAnnounced(report.getId(), /* cleared= */ true)));
+      } else if (group.isAnnounced()) {
+        // Without its own mark, a later variant would be posted when the announced one is fixed.
+        listCoveredIds(group, group.getPrimary().getSeverity())
+            .forEach(id -> commands.add(new StateCommand.MarkAnnounced(id)));
+      } else if (finding.state() == FindingState.CONFIRMED) {
+        findings.add(finding);
+        listedSeverities.put(finding.id(), group.getPrimary().getSeverity());
+      }
+    }
+    return findings;
+  }
+
+  private static List<String> listCoveredIds(ReportGroup group, Severity postedSeverity) {
+    return group.reports().stream()
+        .filter(
+            report ->
+                !report.isAnnounced()
+                    && report.getState() == FindingState.CONFIRMED
+                    && report.getSeverity().compareTo(postedSeverity) <= 0)
+        .map(Report::getId)
+        .toList();
+  }
+}
