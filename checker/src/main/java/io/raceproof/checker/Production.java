@@ -3,6 +3,7 @@ package io.raceproof.checker;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.run.Run;
 import java.util.Collections;
@@ -72,6 +73,33 @@ record Production(List<Event> events) {
             .anyMatch(
                 publish ->
                     streamTrace(consumerId).noneMatch(event -> endsBeforeStart(event, publish)));
+  }
+
+  /**
+   * Whether {@code event} handles a message from the queue of {@code delivery}, in a process that
+   * had handled all its recorded messages before the process of {@code delivery} began with its
+   * own.
+   */
+  boolean mayHandOver(Event event, Event delivery) {
+    return findRoot(getTraceId(event))
+        .filter(
+            earlier ->
+                MessageLink.shareOrderingKey(earlier.messages(), delivery.messages())
+                    && Collections.disjoint(listMessageIds(earlier), listMessageIds(delivery))
+                    && earlier.origin().service().equals(delivery.origin().service())
+                    && streamDeliveries(earlier.origin())
+                        .flatMap(own -> streamTrace(getTraceId(own)))
+                        .allMatch(
+                            own ->
+                                streamDeliveries(delivery.origin())
+                                    .allMatch(other -> endsBeforeStart(own, other))))
+        .isPresent();
+  }
+
+  private Stream<Event> streamDeliveries(Origin origin) {
+    return events.stream()
+        .filter(
+            event -> isRoot(event) && !event.messages().isEmpty() && event.origin().equals(origin));
   }
 
   static boolean endsBeforeStart(Event first, Event second) {

@@ -36,7 +36,9 @@ public final class ProofChecker {
             () ->
                 findFailure(
                     ProofCondition.SCHEDULE,
-                    new ScheduleCheck(production, certificate).streamFailures()))
+                    Stream.concat(
+                        new ScheduleCheck(production, certificate).streamFailures(),
+                        new AssumptionCheck(production, certificate).streamFailures())))
         .or(() -> findFailure(ProofCondition.OUTCOME, outcomes.streamSuspectFailures()))
         .or(
             () ->

@@ -50,7 +50,9 @@ final class ScheduleCheck {
         (traceId, index) ->
             production
                 .findRoot(traceId)
-                .filter(root -> root.operation().protocol() == Protocol.HTTP)
+                .filter(
+                    root ->
+                        root.operation().protocol() == Protocol.HTTP || !root.messages().isEmpty())
                 .ifPresent(
                     root ->
                         inputs.add(new Crossing(root, root.position().traceStartMicros(), index))));
@@ -158,6 +160,8 @@ final class ScheduleCheck {
   private boolean mayHaveCaused(Crossing output, Crossing input) {
     return Production.getTraceId(output.recorded) != Production.getTraceId(input.recorded)
         && steps.get(output.index).actorIndex() != steps.get(input.index).actorIndex()
+        && (input.recorded.messages().isEmpty()
+            || production.mayHandOver(output.recorded, input.recorded))
         && output.micros + Production.getUncertaintyMicros(output.recorded, input.recorded)
             < input.micros;
   }

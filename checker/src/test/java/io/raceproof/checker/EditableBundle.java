@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A bundle that {@code bin/fleet verify --export-bundles} wrote, as JSON that a test mutates. */
 final class EditableBundle {
@@ -134,6 +135,20 @@ final class EditableBundle {
             name -> ((ObjectNode) position).put(name, position.get(name).asLong() + 1_000_000));
       }
     }
+  }
+
+  /** Returns the recorded event that the suspect run's step at {@code index} repeats. */
+  ObjectNode getRecordedEvent(int index) {
+    JsonNode position = getNode("suspect/steps/" + index + "/event/position");
+    return (ObjectNode)
+        getArray("/candidate/traces").findParents("position").stream()
+            .filter(
+                event ->
+                    Stream.of("/trace_id", "/label/path")
+                        .allMatch(
+                            name -> event.at("/position" + name).equals(position.requiredAt(name))))
+            .findFirst()
+            .orElseThrow();
   }
 
   void assertAccepted() {

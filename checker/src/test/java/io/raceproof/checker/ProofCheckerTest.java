@@ -14,6 +14,8 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.finding.ScheduleStep.Mark;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -159,6 +161,39 @@ class ProofCheckerTest {
     lostUpdate.delayActor(1);
 
     lostUpdate.assertRejected(SCHEDULE, "whose output production sent before");
+  }
+
+  @Test
+  void rejectsOneKeyWhereEachProcessUsedItsOwn() {
+    ((ObjectNode) lostUpdate.getRecordedEvent(2).at("/accesses/0/resource")).put("key", "pod-1");
+
+    lostUpdate.assertRejected(SCHEDULE, "steps 0 and 2 are equal, but each process sent its own");
+  }
+
+  @Test
+  void rejectsBorrowedAcceptanceBesideAnotherEffect() {
+    EditableBundle bundle = new EditableBundle("double-charge");
+    bundle
+        .getObject("suspect/steps/10")
+        .put("execution", "borrowed")
+        .withObject("/event/operation")
+        .putPOJO(
+            "request",
+            new RecordedRequest("POST", "/v1/captures", List.of(), HttpBody.of(Bytes.EMPTY))
+                .encode());
+
+    bundle.assertRejected(SCHEDULE, "steps 10 and 6 were not accepted together");
+  }
+
+  @Test
+  void rejectsReversalOfConsumersThatNeverRanTogether() {
+    EditableBundle bundle = new EditableBundle("two-consumers");
+    bundle.delayActor(1);
+    bundle.getObject("/proof").put("evidence", "predicted");
+    bundle.assertAccepted();
+
+    bundle.getRecordedEvent(3).withObject("/origin").put("emitter_id", 7);
+    bundle.assertRejected(SCHEDULE, "whose output production sent before");
   }
 
   @Test

@@ -125,10 +125,12 @@ public final class OutsideOrder {
       boolean reply =
           (isOutsideCall(input) || awaitsElement(input) || discoversContestedKey(input, received))
               && input.operation().completion() == Completion.REPLIED;
-      if (!reply && !plan.actors().listEntries().contains(input)) {
-        continue;
-      }
+      boolean outside = reply || plan.actors().listEntries().contains(input);
       for (Event output : sent) {
+        // A delivery inside an actor follows its publish, and waits only for a consumer.
+        if (!outside && !consumers.mayFollowHandover(output, input)) {
+          continue;
+        }
         findEdge(sender, output, input, reply)
             .filter(edge -> edge.certain || !isDisproved(output, sent, input, received))
             .ifPresent(

@@ -207,6 +207,27 @@ class OutsideOrderTest {
   }
 
   @Test
+  void ordersConsumersThatAreReplayedWithTheirPublishers() {
+    ReplayPlan plan =
+        TraceBuilder.planWorkflows(
+            addUpdate(
+                new TraceBuilder(1, 100, 100).setDelivery("BLPOP sales 1", "sales", "a"), 100, 9),
+            addUpdate(
+                new TraceBuilder(2, 300, 300).setDelivery("BLPOP sales 1", "sales", "b"), 300, 8),
+            new TraceBuilder(3, 10, 50)
+                .addRedis(20, "GET stock -> 9")
+                .addRedis(30, "RPUSH sales a -> 1"),
+            new TraceBuilder(4, 11, 50)
+                .addRedis(21, "GET stock -> 9")
+                .addRedis(31, "RPUSH sales b -> 2"));
+
+    assertThat(
+            new OutsideOrder(plan)
+                .listEdges(plan.recording().getTrace(2).findRootEntry().orElseThrow()))
+        .anyMatch(edge -> edge.certain() && Events.isWrite(edge.output()));
+  }
+
+  @Test
   void startsTheMessageOfThePreferredQueueFirst() {
     for (String poll : List.of("BLPOP high low 1", "BLPOP low high 1")) {
       assertThat(listStartEdges(planHandlers(poll, "low", 300)).isEmpty())
