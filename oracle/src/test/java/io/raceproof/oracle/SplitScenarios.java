@@ -52,6 +52,31 @@ final class SplitScenarios {
                   }
                   return "ok";
                 }),
+        ModelScenario.createTwin("a repeated request raises a record's revision twice")
+            .withValue("document:d1#status", "draft")
+            .withValue("document:d1#revision", 3)
+            .withRequests(
+                "/publish?document=",
+                List.of("d1", "d1"),
+                (client, document) -> {
+                  if ("published".equals(client.get("document:d1#status"))) {
+                    return "unchanged";
+                  }
+                  client.set("document:d1#status", "published");
+                  client.increment("document:d1#revision", 1);
+                  return "changed";
+                }),
+        ModelScenario.createTwin("a pool that nothing reads is topped up twice")
+            .withPages(false)
+            .withRequests(
+                "/topup?pool=",
+                List.of("p1", "p1"),
+                (client, pool) -> {
+                  if (client.get("pool:p1") == null) {
+                    client.append("pool:p1", "c" + client.createRandom().nextInt(1_000_000));
+                  }
+                  return "ok";
+                }),
         ModelScenario.createTwin("two settlements share the open items")
             .withValue("item:i1", "open")
             .withValue("item:i2", "open")

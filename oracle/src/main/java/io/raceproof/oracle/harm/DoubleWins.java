@@ -1,5 +1,7 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.protocol.event.Event;
+import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -51,7 +53,36 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
         .or(() -> new SurplusWrites(this).findViolation())
         .or(this::findReplacedWin)
         .or(this::findExhaustedQuantity)
-        .or(() -> changed);
+        .or(() -> changed.map(this::doubtUnreadSurplus));
+  }
+
+  /**
+   * A silent check may keep a minimum, as of a pool of codes. One more generated element then shows
+   * a harm only to a reader.
+   */
+  private Violation doubtUnreadSurplus(Violation violation) {
+    boolean unread =
+        !areCompeting()
+            && violation.cells().stream()
+                .allMatch(
+                    cell ->
+                        Tokens.NOISE.equals(cell.element())
+                            && comparison
+                                .getLaboratory()
+                                .findReaders(comparison.findConcreteKey(cell))
+                                .stream()
+                                .allMatch(this::isOwnEndpoint));
+    return unread
+        ? violation.withDoubt(
+            "no other code reads that", Remedies.declareCell(comparison, violation.cells().get(0)))
+        : violation;
+  }
+
+  private boolean isOwnEndpoint(Reader reader) {
+    return comparison
+        .streamActors()
+        .map(actor -> comparison.getSoloBehavior(actor).findRoot().map(Event::site))
+        .anyMatch(reader.trace().findRootEntry().map(Event::site)::equals);
   }
 
   /**

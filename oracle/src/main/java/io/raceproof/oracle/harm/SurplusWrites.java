@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import java.math.BigDecimal;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Decisions;
@@ -78,6 +79,9 @@ record SurplusWrites(DoubleWins win) {
                     && comparison.getSuspect().agreesOn(cell, comparison.getSoloRun(actor)))) {
       return Optional.empty();
     }
+    if (mayBeRevision(cell)) {
+      return new Decisions(comparison).findDecisionByNumber(List.of(cell), true);
+    }
     boolean answered = win.isAnswered();
     if (new Results(comparison).isReturned(cell, actor, serial, answered)
         && (answered
@@ -146,6 +150,25 @@ record SurplusWrites(DoubleWins win) {
                 : !refusal.omitsMessage(cell)
                     && !comparison.getObserver().dependsOnClock(suspect.getSubject(), cell)))
         || new Results(comparison).carriesAmount(cell, actor);
+  }
+
+  /**
+   * Whether one intent that arrives twice adds one, twice, to another field of the record that it
+   * checks. A revision truly counts both writes, so showing it is no harm.
+   */
+  private boolean mayBeRevision(Cell cell) {
+    Comparison comparison = win.comparison();
+    return comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
+        && cell.element() == null
+        && !cell.resource().field().isEmpty()
+        && win.listCheckedCells().stream().noneMatch(cell::hasSameLocation)
+        && win.listCheckedCells().stream().allMatch(checked -> checked.getKey().equals(cell.getKey()))
+        && comparison
+            .getSoloRun(0)
+            .findNumber(cell)
+            .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
+            .filter(step -> step.compareTo(BigDecimal.ONE) == 0)
+            .isPresent();
   }
 
   /** Requests that differ only in what leaves no trace are one intent that arrives twice. */
