@@ -1,12 +1,11 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.protocol.event.Event;
-import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
@@ -18,6 +17,7 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;

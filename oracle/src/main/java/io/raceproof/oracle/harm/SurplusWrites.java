@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import java.math.BigDecimal;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Decisions;
@@ -9,6 +8,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.StoreState;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -162,7 +162,8 @@ record SurplusWrites(DoubleWins win) {
         && cell.element() == null
         && !cell.resource().field().isEmpty()
         && win.listCheckedCells().stream().noneMatch(cell::hasSameLocation)
-        && win.listCheckedCells().stream().allMatch(checked -> checked.getKey().equals(cell.getKey()))
+        && win.listCheckedCells().stream()
+            .allMatch(checked -> checked.getKey().equals(cell.getKey()))
         && comparison
             .getSoloRun(0)
             .findNumber(cell)

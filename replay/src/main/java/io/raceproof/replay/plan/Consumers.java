@@ -32,12 +32,18 @@ record Consumers(Recording recording) {
             .filter(
                 earlier ->
                     Events.isDelivery(earlier)
-                        && earlier.origin().service().equals(delivery.origin().service())
+                        && mayReplace(earlier, delivery)
                         && !earlier.origin().equals(delivery.origin())
                         && !Events.shareMessage(earlier, delivery)
                         && (Events.shareQueue(earlier, delivery) || wasDelayed(delivery, earlier))
                         && !consumeTogether(earlier.origin(), delivery.origin()))
             .isPresent();
+  }
+
+  private static boolean mayReplace(Event earlier, Event delivery) {
+    return earlier.origin().service().equals(delivery.origin().service())
+        || (earlier.operation().protocol() == delivery.operation().protocol()
+            && StoreDrivers.getBrokerDriver(earlier).shareConsumerGroup(earlier, delivery));
   }
 
   /**

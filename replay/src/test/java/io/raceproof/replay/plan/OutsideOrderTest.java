@@ -207,6 +207,34 @@ class OutsideOrderTest {
   }
 
   @Test
+  void ordersConsumersOfTwoServicesOnlyIfTheyShareAQueue() {
+    for (String queue : List.of("sales", "refunds")) {
+      ReplayPlan plan =
+          new Planner(
+                  TraceBuilder.createCandidate(
+                      addUpdate(
+                          new TraceBuilder(1, 100, 100).setDelivery("BLPOP sales 1", "sales", "a"),
+                          100,
+                          9),
+                      addUpdate(
+                              new TraceBuilder(2, 500_000, 500_000)
+                                  .setDelivery("BLPOP " + queue + " 1", queue, "b"),
+                              500_000,
+                              8)
+                          .setService("standby"),
+                      new TraceBuilder(3, 10, 50)
+                          .addRedis(20, "RPUSH sales a -> 1")
+                          .addRedis(30, "RPUSH " + queue + " b -> 1")),
+                  Declarations.NONE,
+                  service -> true)
+              .planPair()
+              .orElseThrow();
+
+      assertThat(new OutsideOrder(plan).ordersAllConflicts(0, 1)).isEqualTo(queue.equals("sales"));
+    }
+  }
+
+  @Test
   void ordersConsumersThatAreReplayedWithTheirPublishers() {
     ReplayPlan plan =
         TraceBuilder.planWorkflows(

@@ -67,6 +67,12 @@ public final class TraceBuilder {
         List.of());
   }
 
+  /** Moves the events so far to a process of {@code service}. */
+  TraceBuilder setService(String service) {
+    events.replaceAll(event -> event.withOrigin(new Origin(traceId, service, "", "")));
+    return this;
+  }
+
   /** Replaces the root entry's request and response. */
   public TraceBuilder setExchange(String uri, String reply) {
     events.set(0, events.get(0).withOperation(createExchange(":80", uri, reply)));

@@ -39,4 +39,10 @@ public interface BrokerDriver extends ServerDriver {
   default boolean hasPriority(Event first, Event second) {
     return false;
   }
+
+  /**
+   * Whether the consumers of two deliveries share their messages, as opposed to each getting all of
+   * them.
+   */
+  boolean shareConsumerGroup(Event first, Event second);
 }

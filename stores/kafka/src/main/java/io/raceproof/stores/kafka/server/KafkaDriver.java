@@ -53,6 +53,13 @@ public final class KafkaDriver implements BrokerDriver {
   }
 
   @Override
+  public boolean shareConsumerGroup(Event first, Event second) {
+    String group = KafkaOperation.fromOperation(first.operation()).consumer().group();
+    return !group.isEmpty()
+        && group.equals(KafkaOperation.fromOperation(second.operation()).consumer().group());
+  }
+
+  @Override
   public boolean rewindsQueue(Event publish) {
     return KafkaOperation.fromOperation(publish.operation()).type() == KafkaOperation.Type.SEEK;
   }

@@ -4,6 +4,7 @@ import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.stores.api.BrokerDriver;
@@ -82,5 +83,10 @@ public final class RabbitDriver implements BrokerDriver {
 
   private static RabbitOperation decodeEvent(Event event) {
     return RabbitOperation.fromOperation(event.operation());
+  }
+
+  @Override
+  public boolean shareConsumerGroup(Event first, Event second) {
+    return MessageLink.shareOrderingKey(first.messages(), second.messages());
   }
 }

@@ -29,6 +29,7 @@ import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisText;
 import io.raceproof.stores.redis.model.Resp;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -175,6 +176,19 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
   @Override
   public boolean isBlockingRead(Event command) {
     return RedisEvent.isBlockingPoll(RedisRequest.fromBytes(command.operation().request()));
+  }
+
+  @Override
+  public boolean shareConsumerGroup(Event first, Event second) {
+    RedisPoll poll = RedisDelivery.fromBytes(first.operation().request()).poll();
+    RedisPoll other = RedisDelivery.fromBytes(second.operation().request()).poll();
+    if (isBroadcast(first) || Collections.disjoint(poll.keys(), other.keys())) {
+      return false;
+    }
+    // Every read of a stream but XREAD names its group second.
+    return poll.keyType() != KeyType.STREAM
+        || (Stream.of(poll, other).noneMatch(each -> each.command().name().equals("XREAD"))
+            && poll.command().getArgument(1).equals(other.command().getArgument(1)));
   }
 
   /** A pop from several keys takes the first one that has an element. */
