@@ -5,4 +5,4 @@
   fields, and called an offset past the end no match. A killed collector was ejected by its peers before its last report expired.
 - **Fix:** Each has its own notice. An ejected collector that has missed two reports is `unknown`.
 - **Cost:** None.
-- **Test:** None is automated for the script. The advice to retire a retired emitter, also in ui-6, is not fixed.
+- **Test:** None is automated; the notices and the advice were checked by reading.

@@ -49,7 +49,7 @@ public final class BatchLog {
   private final List<Segment> segments = new ArrayList<>();
   private long maxGroupBytes = MIN_GROUP_BYTES;
   private final List<Append> queue = new ArrayList<>();
-  private final Map<BatchId, LogEntry> entriesById = new HashMap<>();
+  private final Map<CopyKey, LogEntry> entriesById = new HashMap<>();
   private @Nullable Segment openSegment;
   private Consumer<Batch> appendListener = batch -> {};
   private long openedMicros;
@@ -106,14 +106,13 @@ public final class BatchLog {
    * Returns the durable copy with this id and receive time, unless it is known to be unreadable.
    */
   public @Nullable LogEntry findCopy(BatchId id, long receivedMicros) {
-    LogEntry entry = entriesById.get(id);
-    return entry != null && entry.getReceivedMicros() == receivedMicros ? entry : null;
+    return entriesById.get(new CopyKey(id, receivedMicros));
   }
 
   /** Lets a peer's copy replace {@code entry}. */
   public void markUnreadable(LogEntry entry) {
     entry.markUnreadable();
-    entriesById.remove(entry.getBatchId(), entry);
+    entriesById.remove(CopyKey.of(entry), entry);
   }
 
   /**
@@ -174,7 +173,7 @@ public final class BatchLog {
     for (Segment segment : expired) {
       for (LogEntry entry : segment.entries) {
         entry.markDeleted();
-        entriesById.remove(entry.getBatchId(), entry);
+        entriesById.remove(CopyKey.of(entry), entry);
       }
       storedBytes -= segment.length;
       deletedThroughMicros = Math.max(deletedThroughMicros, segment.lastReceivedMicros);
@@ -297,7 +296,7 @@ public final class BatchLog {
       pendingBytes -= length;
       if (durable) {
         LogEntry entry = segment.addEntry(segment.length, append.record, append.batch);
-        entriesById.put(entry.getBatchId(), entry);
+        entriesById.put(CopyKey.of(entry), entry);
         segment.length += length;
         storedBytes += length;
         writtenBytes += length;
@@ -335,7 +334,7 @@ public final class BatchLog {
           segmentId,
           LogRecord.FORMAT_VERSION);
     }
-    segment.entries.forEach(entry -> entriesById.put(entry.getBatchId(), entry));
+    segment.entries.forEach(entry -> entriesById.put(CopyKey.of(entry), entry));
     segments.add(segment);
     storedBytes += segment.length;
     nextSegmentId = segmentId + 1;

@@ -2,6 +2,7 @@ package io.raceproof.collector.replication;
 
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.CopyKey;
 import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
@@ -66,8 +67,6 @@ public final class Replicator {
 
   private long repairBytesInFlight;
   private boolean firstEpoch = true;
-
-  private record CopyKey(BatchId batchId, long receivedMicros) {}
 
   private record Requester(Member primary, long copyId) {}
 

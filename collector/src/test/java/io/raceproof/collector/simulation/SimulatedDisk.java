@@ -123,6 +123,10 @@ final class SimulatedDisk implements Disk {
     }
   }
 
+  int countAppends(byte[] content) {
+    return locations.getOrDefault(computeChecksum(ByteBuffer.wrap(content)), List.of()).size();
+  }
+
   /** Inverts the last byte, which lies in the payload, of every copy of {@code content}. */
   void corruptPayload(byte[] content) {
     for (Location location :

@@ -3,7 +3,9 @@ package io.raceproof.collector.simulation;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.status.EmitterStatus;
 import java.io.IOException;
@@ -61,6 +63,24 @@ class StoredDataTest {
         .allMatch(
             batch ->
                 others.stream().filter(other -> other.getDisk().hasSynced(batch)).count() >= 2);
+  }
+
+  @Test
+  void batchThatWasSentTwiceIsNotStoredAgainAtEachRestart() {
+    History.SentBatch sent = cluster.history.batches.values().iterator().next();
+    SimulatedCollector holder = cluster.collectors.get(0);
+    Member peer = cluster.controller.getMap().collectors().get(1);
+    long firstMicros = queue.getNowMicros();
+    for (int round = 0; round < 5; round++) {
+      for (int receipt = 0; receipt < 2; receipt++) {
+        holder.node.handleMessage(
+            peer, new PeerMessage.CopyRequest(-1, firstMicros + receipt, sent.batch.bytes()));
+        queue.runFor(SECOND / 2);
+      }
+    }
+
+    // Its original receipt may be on this disk too.
+    assertThat(holder.getDisk().countAppends(sent.batch.bytes().unwrap())).isBetween(2, 3);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ public final class RaftNode implements Consensus, Closeable {
   private final RaftSettings settings;
   private final PeerTransport transport;
   private final ReplicatedState state;
+  private final FormerVoters formerVoters;
   private final PeriodicTask supervisor;
   private final LeaderMonitor monitor = new LeaderMonitor();
   private final PeriodicTask prober;
@@ -49,6 +51,12 @@ public final class RaftNode implements Consensus, Closeable {
     this.transport = transport;
     this.state = state;
     SingleVoterCheck.checkStoredGroup(settings, transport);
+    if (settings.voters().stream().noneMatch(this::isRecoveredPeer)) {
+      // All voters may be starting from backups, and must not use the abandoned history's terms
+      // again.
+      StorageRepair.raiseTerm(settings.directory());
+    }
+    formerVoters = new FormerVoters(settings);
     replica = new Replica(settings, transport, state);
     supervisor =
         PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
@@ -56,9 +64,13 @@ public final class RaftNode implements Consensus, Closeable {
   }
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
-    return method == PeerMethod.PROBE_LINK
-        ? Json.encodeValue(monitor.getDelays())
-        : requireReplica().handleRequest(method, request);
+    return switch (method) {
+      case PROBE_LINK -> Json.encodeValue(monitor.getDelays());
+      case CHECK_SNAPSHOT ->
+          Json.encodeValue(
+              requireReplica().contradictsCommit(Json.decodeValue(request, LogPosition.class)));
+      default -> requireReplica().handleRequest(method, request);
+    };
   }
 
   @Override
@@ -137,19 +149,58 @@ public final class RaftNode implements Consensus, Closeable {
 
       List<VoterStatus> peers = fetchPeerStatuses();
 
+      if (hasForeignSnapshot(peers)) {
+        replica.close();
+        StorageRepair.setLogAside(settings.directory(), "the leader's history lacks its snapshot");
+        replica = new Replica(settings, transport, state);
+        return;
+      }
+      replica.getGate().expectPeers(formerVoters.listExpectedIds());
       replica.getGate().updateFloor(replica.getStatus(), peers);
       if (replica.getGate().isRecovered()) {
         LOG.info("{} recovered at {}", settings.nodeId(), replica.getStatus().lastEntry());
       }
     } else {
-      replica
-          .getRpc()
-          .forgetRemovedVoters(
-              replica.getStatus().voters().stream().map(Voter::id).collect(Collectors.toSet()));
+      Set<String> voterIds =
+          replica.getStatus().voters().stream().map(Voter::id).collect(Collectors.toSet());
+      replica.getRpc().forgetRemovedVoters(voterIds);
       if (replica.isSnapshotDue()) {
         replica.takeSnapshot();
       }
+      formerVoters.recordGroup(voterIds);
     }
+  }
+
+  private boolean isRecoveredPeer(Voter voter) {
+    try {
+      return !voter.id().equals(settings.nodeId())
+          && VoterStatus.fetchStatus(transport, voter.address()).recovered();
+    } catch (IOException e) {
+      LOG.debug("Voter {} did not report its status", voter.id(), e);
+      return false;
+    }
+  }
+
+  /**
+   * Whether the snapshot is from a history that a restore of all voters has abandoned. Ratis cannot
+   * truncate a snapshot, so this voter would never catch up.
+   */
+  private boolean hasForeignSnapshot(List<VoterStatus> peers) {
+    LogPosition position = replica.findSnapshotPosition().orElse(null);
+    for (VoterStatus peer : peers) {
+      String address = replica.getRpc().getAddresses().get(peer.id());
+      if (position != null && peer.leader() && peer.recovered() && address != null) {
+        try {
+          return Json.decodeValue(
+              transport.sendRequest(
+                  address, PeerMethod.CHECK_SNAPSHOT, Json.encodeValue(position), STATUS_TIMEOUT),
+              Boolean.class);
+        } catch (IOException e) {
+          LOG.debug("Voter {} did not check the snapshot at {}", peer.id(), position, e);
+        }
+      }
+    }
+    return false;
   }
 
   /** Hands the leadership to a follower if this node is the slow one. */
@@ -187,10 +238,7 @@ public final class RaftNode implements Consensus, Closeable {
     addresses.forEach(
         (id, address) -> {
           try {
-            byte[] reply =
-                transport.sendRequest(
-                    address, PeerMethod.GET_VOTER_STATUS, new byte[0], STATUS_TIMEOUT);
-            VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
+            VoterStatus status = VoterStatus.fetchStatus(transport, address);
             if (status.id().equals(id)) {
               statuses.add(status);
               status.voters().forEach(replica.getRpc()::addVoter);

@@ -30,11 +30,19 @@ final class RecoveryGate {
   private long termFloor;
   private boolean recovered;
   private boolean overridden;
+  private Set<String> expectedIds = Set.of();
 
   RecoveryGate(String nodeId, BooleanSupplier haveEarlierElectionsEnded) {
     this.haveEarlierElectionsEnded = haveEarlierElectionsEnded;
     this.nodeId = nodeId;
     electionsEnded = haveEarlierElectionsEnded.getAsBoolean();
+  }
+
+  /**
+   * Makes recovery wait for {@code ids}, also outside the stored group, unless a peer is recovered.
+   */
+  synchronized void expectPeers(Set<String> ids) {
+    expectedIds = ids;
   }
 
   /** Advances recovery with the statuses of the peers that answered one round of requests. */
@@ -66,6 +74,11 @@ final class RecoveryGate {
         voters.stream().map(Voter::id).filter(id -> !id.equals(nodeId)).collect(Collectors.toSet());
     List<VoterStatus> responders =
         peers.stream().filter(peer -> otherIds.contains(peer.id())).toList();
+    if (peers.stream().noneMatch(VoterStatus::recovered)
+        && !peers.stream().map(VoterStatus::id).toList().containsAll(expectedIds)) {
+      // All these logs may be backups from before the group grew.
+      return false;
+    }
     if (responders.size() == otherIds.size()) {
       // A joining node knows no voters until a peer answers.
       return !voters.isEmpty();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -211,6 +212,27 @@ final class Replica implements Closeable {
                 callIds.incrementAndGet(),
                 ADMIN_TIMEOUT.toMillis())),
         ADMIN_TIMEOUT);
+  }
+
+  /** Returns the position of the latest snapshot, which holds only committed entries. */
+  Optional<LogPosition> findSnapshotPosition() {
+    return Optional.ofNullable(stateMachine.getLatestSnapshot())
+        .map(snapshot -> LogPosition.of(snapshot.getTerm(), snapshot.getIndex()));
+  }
+
+  /**
+   * Whether the log of the current leader shows that {@code position} was never committed in it.
+   */
+  boolean contradictsCommit(LogPosition position) throws IOException {
+    awaitReadIndex();
+    TermIndex entry = division.getRaftLog().getTermIndex(position.index());
+    if (entry != null) {
+      return entry.getTerm() != position.term();
+    }
+    return position.index() > getStatus().lastEntry().index()
+        || findSnapshotPosition()
+            .filter(own -> own.index() == position.index() && !own.equals(position))
+            .isPresent();
   }
 
   private void submitRequest(RaftClientRequest.Type type, Message message) throws IOException {

@@ -1,16 +1,13 @@
 package io.raceproof.controller.raft;
 
-import io.raceproof.protocol.io.Directories;
-import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.slf4j.Logger;
@@ -23,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SingleVoterCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SingleVoterCheck.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
   private static final long RETRY_MILLIS = 200;
 
   /** In election timeouts. */
@@ -37,18 +34,15 @@ final class SingleVoterCheck {
    */
   static void checkStoredGroup(RaftSettings settings, PeerTransport transport) throws IOException {
     List<Voter> unanswered = new ArrayList<>(settings.voters());
-    unanswered.removeIf(voter -> voter.id().equals(settings.nodeId()));
+    Set<String> expectedIds = new FormerVoters(settings).listExpectedIds();
+    unanswered.removeIf(voter -> !expectedIds.contains(voter.id()));
     LogPosition stored = findSingleVoterEntry(settings).orElse(null);
     long deadlineNanos = System.nanoTime() + MAX_WAIT_FACTOR * settings.electionTimeout().toNanos();
     while (stored != null && !unanswered.isEmpty()) {
       for (Voter voter : List.copyOf(unanswered)) {
         VoterStatus status;
         try {
-          status =
-              Json.decodeValue(
-                  transport.sendRequest(
-                      voter.address(), PeerMethod.GET_VOTER_STATUS, new byte[0], REQUEST_TIMEOUT),
-                  VoterStatus.class);
+          status = VoterStatus.fetchStatus(transport, voter.address());
         } catch (IOException e) {
           LOG.debug("Voter {} did not report its status", voter.id(), e);
           continue;
@@ -56,7 +50,8 @@ final class SingleVoterCheck {
         if (stored.isBehind(status.lastEntry())
             && status.voters().stream()
                 .anyMatch(member -> !member.id().equals(settings.nodeId()))) {
-          setLogAside(settings, voter);
+          StorageRepair.setLogAside(
+              settings.directory(), "it predates the group that " + voter.id() + " knows");
           return;
         }
         unanswered.remove(voter);
@@ -70,15 +65,7 @@ final class SingleVoterCheck {
   /** Returns the position of the stored configuration, if this node is its only voter. */
   private static Optional<LogPosition> findSingleVoterEntry(RaftSettings settings)
       throws IOException {
-    if (!Files.isDirectory(settings.directory())) {
-      return Optional.empty();
-    }
-    Path file;
-    try (Stream<Path> files =
-        Files.find(
-            settings.directory(), 3, (path, attributes) -> path.endsWith("raft-meta.conf"))) {
-      file = files.findFirst().orElse(null);
-    }
+    Path file = StorageRepair.findFile(settings.directory(), "raft-meta.conf").orElse(null);
     if (file == null) {
       return Optional.empty();
     }
@@ -87,20 +74,6 @@ final class SingleVoterCheck {
     return group.getPeersCount() == 1 && group.getOldPeersCount() == 0
         ? Optional.of(LogPosition.of(entry.getTerm(), entry.getIndex()))
         : Optional.empty();
-  }
-
-  private static void setLogAside(RaftSettings settings, Voter informant) throws IOException {
-    Path target =
-        settings.directory().resolveSibling(settings.directory().getFileName() + ".stale");
-    LOG.warn(
-        "The log of {} predates the group that {} knows; moving it to {}",
-        settings.nodeId(),
-        informant.id(),
-        target);
-    if (Files.exists(target)) {
-      Directories.deleteTree(target);
-    }
-    Files.move(settings.directory(), target);
   }
 
   private static void waitForRetry(

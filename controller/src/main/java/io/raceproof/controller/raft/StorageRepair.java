@@ -1,22 +1,70 @@
 package io.raceproof.controller.raft;
 
+import io.raceproof.protocol.io.Directories;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs what a full disk leaves in Ratis's storage. Its atomic writes rename the temporary file
- * even after a failed write, and it then refuses to open the empty result.
+ * Changes Ratis's storage while it is closed. After a full disk, its atomic writes rename the
+ * temporary file even after a failed write, and it then refuses to open the empty result.
  */
 final class StorageRepair {
   private static final Logger LOG = LoggerFactory.getLogger(StorageRepair.class);
 
   private StorageRepair() {}
+
+  /** Returns the Ratis file {@code name} under {@code directory}. */
+  static Optional<Path> findFile(Path directory, String name) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> files = Files.find(directory, 3, (path, attributes) -> path.endsWith(name))) {
+      return files.findFirst();
+    }
+  }
+
+  /** Raises the stored term to the Unix time in milliseconds, which no earlier history has used. */
+  static void raiseTerm(Path directory) throws IOException {
+    Path file = findFile(directory, "raft-meta").orElse(null);
+    if (file != null) {
+      Properties stored = new Properties();
+      try (InputStream input = Files.newInputStream(file)) {
+        stored.load(input);
+      }
+      long term = System.currentTimeMillis();
+      if (term > Long.parseLong(stored.getProperty("term", "0"))) {
+        writeTerm(file, term);
+      }
+    }
+  }
+
+  /** Moves the log in {@code directory} to {@code NAME.stale}, so that the voter starts empty. */
+  static void setLogAside(Path directory, String reason) throws IOException {
+    Path target = directory.resolveSibling(directory.getFileName() + ".stale");
+    LOG.warn("Moving the log in {} to {}: {}", directory, target, reason);
+    if (Files.exists(target)) {
+      Directories.deleteTree(target);
+    }
+    Files.move(directory, target);
+  }
+
+  /** A crash during the write leaves an empty file, which {@link #repairEmptyFiles} handles. */
+  private static void writeTerm(Path file, long term) throws IOException {
+    Files.writeString(
+        file,
+        "term=" + term + "\nvotedFor=\n",
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+  }
 
   static void repairEmptyFiles(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
@@ -34,9 +82,8 @@ final class StorageRepair {
       String name = file.getFileName().toString();
       if (name.equals("raft-meta")) {
         // Raising a term is always safe, and elections are less frequent than milliseconds.
-        long term = System.currentTimeMillis();
-        LOG.warn("{} is empty; continuing in term {}", file, term);
-        Files.writeString(file, "term=" + term + "\nvotedFor=\n", StandardOpenOption.SYNC);
+        LOG.warn("{} is empty; continuing in a new term", file);
+        writeTerm(file, System.currentTimeMillis());
       } else if (name.equals("raft-meta.conf") || name.endsWith(".md5")) {
         Files.delete(file);
       }

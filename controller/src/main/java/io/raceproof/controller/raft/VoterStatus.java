@@ -1,5 +1,8 @@
 package io.raceproof.controller.raft;
 
+import io.raceproof.protocol.json.Json;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -15,4 +18,12 @@ public record VoterStatus(
     boolean leader,
     long term,
     LogPosition lastEntry,
-    List<Voter> voters) {}
+    List<Voter> voters) {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  static VoterStatus fetchStatus(PeerTransport transport, String address) throws IOException {
+    return Json.decodeValue(
+        transport.sendRequest(address, PeerMethod.GET_VOTER_STATUS, new byte[0], REQUEST_TIMEOUT),
+        VoterStatus.class);
+  }
+}

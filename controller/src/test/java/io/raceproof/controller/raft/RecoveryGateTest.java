@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -91,6 +92,21 @@ class RecoveryGateTest {
     restarted.updateFloor(EMPTY_LOCAL, unaware);
     restarted.checkCandidate(8, NEWEST);
     assertThatThrownBy(() -> candidate.checkReply(8)).hasMessageContaining("had ended");
+  }
+
+  @Test
+  void backupsOfASmallerGroupWaitForTheOtherListedControllers() throws IOException {
+    List<Voter> formerGroup = VOTERS.subList(0, 3);
+    LogPosition backupEnd = new LogPosition(2, 10);
+    List<VoterStatus> restored =
+        Stream.of("a", "b", "c")
+            .map(id -> new VoterStatus(id, false, false, 2, backupEnd, formerGroup))
+            .toList();
+    gate.expectPeers(Set.of("b", "c", "d", "e"));
+
+    gate.updateFloor(restored.get(0), restored.subList(1, 3));
+
+    assertThatThrownBy(() -> gate.checkCandidate(3, backupEnd)).hasMessageContaining("waiting");
   }
 
   private static VoterStatus createFollower(String id) {

@@ -3,12 +3,16 @@ package io.raceproof.replay.worker;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.json.SharedValueJson;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -22,8 +26,32 @@ record CandidateProver(
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
   private static final int MAX_QUERY_COUNT = 8;
 
+  /** Leaves room in a bundle for the finding. */
+  private static final long MAX_PROOF_BYTES = CompressedJson.MAX_DECOMPRESSED_BYTES - (1 << 20);
+
   /** Throws if the cluster did not answer a lookup, because an outage must not decide a verdict. */
   Verdict proveCandidate(Candidate candidate) throws IOException {
+    Verdict verdict = replayWithLookups(candidate);
+    if (verdict instanceof Verdict.Confirmed confirmed) {
+      long byteCount =
+          SharedValueJson.countBytes(
+              List.of(
+                  confirmed.proof(),
+                  Objects.requireNonNullElse(confirmed.minimizedCandidate(), candidate)));
+      if (byteCount > MAX_PROOF_BYTES) {
+        return new Verdict.Inconclusive(
+            "A replay reproduced a harm (%s), but its proof has %d bytes; the limit is %d"
+                .formatted(
+                    Json.formatEnum(confirmed.proof().diagnosis().harm()),
+                    byteCount,
+                    MAX_PROOF_BYTES),
+            "let the race occur on smaller values");
+      }
+    }
+    return verdict;
+  }
+
+  private Verdict replayWithLookups(Candidate candidate) throws IOException {
     List<Event> borrowedEvents = new ArrayList<>();
     Set<OperationQuery> queries = new HashSet<>();
     while (true) {

@@ -4,6 +4,7 @@ import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.server.local.ClusterPlan;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,19 +93,29 @@ final class RunCommand implements Callable<Integer> {
 
   /** The service must start even if the cluster is down; the agent connects when it is up. */
   private String discoverCollectors() {
+    Credentials credentials = api.credentialsOption.getCredentials();
+    if (credentials != null
+        && !credentials.hasToken(TokenKind.READER)
+        && !credentials.hasToken(TokenKind.ADMIN)) {
+      return assumeCollectors("the credentials have no token that may read the status");
+    }
     try {
       return api.fetchStatus().nodes().stream()
           .map(NodeStatus::dataAddress)
           .filter(address -> !address.isEmpty())
           .collect(Collectors.joining(","));
     } catch (IOException e) {
-      String assumed =
-          api.addresses.stream()
-              .map(api.credentialsOption::parseApiUrl)
-              .map(url -> url.getHost() + ":" + (url.getPort() + ClusterPlan.DATA_PORT_OFFSET))
-              .collect(Collectors.joining(","));
-      Terminal.printProgress("assuming the collectors " + assumed + ", because " + e.getMessage());
-      return assumed;
+      return assumeCollectors(String.valueOf(e.getMessage()));
     }
+  }
+
+  private String assumeCollectors(String reason) {
+    String assumed =
+        api.addresses.stream()
+            .map(api.credentialsOption::parseApiUrl)
+            .map(url -> url.getHost() + ":" + (url.getPort() + ClusterPlan.DATA_PORT_OFFSET))
+            .collect(Collectors.joining(","));
+    Terminal.printProgress("assuming the collectors " + assumed + ", because " + reason);
+    return assumed;
   }
 }

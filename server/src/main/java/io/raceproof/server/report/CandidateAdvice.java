@@ -96,7 +96,7 @@ final class CandidateAdvice {
       case GAP ->
           "An agent did not record for a while. Check its kill switch, and add collectors if they are overloaded.";
       case UNSEALED ->
-          "A service instance was killed or cut off before it had sent all events. Retire it if it has ended.";
+          "A service instance was killed or cut off before it had sent all events. If `raceproof emitters list` shows it as silent and it has ended, retire it.";
       case INDETERMINATE_WRITE ->
           "A write got no reply, so the store's content is unknown. Check the store for timeouts.";
       case PARTIAL_TRACE ->

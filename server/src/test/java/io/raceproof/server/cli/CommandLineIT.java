@@ -9,6 +9,7 @@ import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,32 @@ class CommandLineIT {
           command + " --api " + server.url, server.url + " is not a Raceproof node");
     }
     assertThat(directory.resolve("a.bundle")).doesNotExist();
+  }
+
+  @Test
+  void runStartsTheServiceWithOnlyAServicesCredentials() throws IOException {
+    Path credentials = directory.resolve("credentials");
+    script.readOutput(
+        "credentials", "create", "--output", credentials.toString(), "--hosts", "127.0.0.1");
+    for (String token : List.of("reader", "admin", "peer")) {
+      Files.delete(credentials.resolve(token + ".token"));
+    }
+
+    Script.Result result =
+        script.runCommand(
+            "run",
+            "--service",
+            "orders",
+            "--credentials",
+            credentials.toString(),
+            "--api",
+            "collector.invalid:1",
+            "--",
+            "sh",
+            "-c",
+            "exit 7");
+
+    assertThat(result.status()).isEqualTo(7);
   }
 
   @Test
