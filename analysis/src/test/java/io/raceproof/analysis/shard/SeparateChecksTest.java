@@ -29,7 +29,7 @@ class SeparateChecksTest {
     List<Long> checks = List.of(addCheck(1, 10, 1), addCheck(1, 20, 1));
     for (int view = 0; view < 3000; view++) {
       AccessHistory.Request page = history.startRequest(1, 100 + view);
-      page.endpointId = 1 + view % 3;
+      page.endpointId = 1L + view % 3;
       page.addRead(100 + view, 1);
     }
     addDecrement(1, 4000, 1);

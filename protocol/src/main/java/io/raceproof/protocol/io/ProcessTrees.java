@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 
 /** Operations on a child process together with the processes that it started. */
 public final class ProcessTrees {
+  public static final int SIGKILL_STATUS = 137;
+  private static final int SIGTERM_STATUS = 143;
   private static final Pattern RESIDENT_SIZE = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
   private ProcessTrees() {}
@@ -21,6 +23,12 @@ public final class ProcessTrees {
     root.toHandle().destroyForcibly();
     descendants.forEach(ProcessHandle::destroyForcibly);
     root.onExit().join();
+  }
+
+  /** Whether {@code process}, or the command that it wraps, has ended by SIGKILL or SIGTERM. */
+  public static boolean wasKilled(Process process) {
+    return !process.isAlive()
+        && (process.exitValue() == SIGKILL_STATUS || process.exitValue() == SIGTERM_STATUS);
   }
 
   /** Returns the private resident memory of {@code root} and its descendants. */

@@ -4,6 +4,7 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -81,7 +82,14 @@ public final class SandboxHost {
     // Builds the deserializers before the first job needs them.
     var unusedReader = Json.MAPPER.readerFor(HostRequest.ProveCandidate.class);
     while (true) {
-      pipe.writeMessage(host.serveRequest(requests.take()));
+      HostRequest request = requests.take();
+      host.testbed.getProcessPool().beginJob();
+      HostReply reply = host.serveRequest(request);
+      if (host.testbed.getProcessPool().hasKilledProcess() || host.stores.hasExitedServer()) {
+        // Any verdict may be the kill's effect, so the worker must see the whole sandbox as killed.
+        System.exit(ProcessTrees.SIGKILL_STATUS);
+      }
+      pipe.writeMessage(reply);
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostProcess implements AutoCloseable {
   private static final int MAX_STORE_COUNT = 24;
+  private static final long EXIT_TIMEOUT_SECONDS = 10;
   private static final Set<String> INHERITED_VARIABLES =
       Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
 
@@ -143,6 +145,12 @@ final class HostProcess implements AutoCloseable {
   /** Warm services hold connections to the private stores, so only a new host stops unused ones. */
   boolean hasTooManyStores() {
     return storeCount > MAX_STORE_COUNT;
+  }
+
+  /** Call it once the pipe has broken, and before {@link #close()}. */
+  boolean wasKilled() {
+    var unused = process.onExit().completeOnTimeout(process, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    return ProcessTrees.wasKilled(process);
   }
 
   Set<String> getWarmServices() {

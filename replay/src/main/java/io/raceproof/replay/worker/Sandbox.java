@@ -41,6 +41,7 @@ public final class Sandbox implements AutoCloseable {
   private final BuildFingerprints builds;
   private volatile @Nullable HostProcess host;
   private boolean closed;
+  private boolean lastRequestKilled;
 
   public Sandbox(SandboxOptions options) {
     this(options, null);
@@ -108,6 +109,11 @@ public final class Sandbox implements AutoCloseable {
     }
   }
 
+  /** Whether a signal from outside ended a process, so that the last verdict is not the race's. */
+  boolean wasLastRequestKilled() {
+    return lastRequestKilled;
+  }
+
   Set<String> getWarmServices() {
     HostProcess current = host;
     return current == null ? Set.of() : current.getWarmServices();
@@ -132,6 +138,7 @@ public final class Sandbox implements AutoCloseable {
 
   private HostReply sendRequest(
       HostRequest request, Configuration configuration, ReaderSource readers) {
+    lastRequestKilled = false;
     HostProcess current = ensureHost(configuration, request.listServices());
     long timeoutNanos = options.jobTimeout().toNanos();
     long startNanos = System.nanoTime();
@@ -141,9 +148,16 @@ public final class Sandbox implements AutoCloseable {
     try {
       return current.sendRequest(request, readers);
     } catch (IOException | FormatException e) {
+      boolean timedOut = System.nanoTime() - startNanos >= timeoutNanos;
+      lastRequestKilled = !timedOut && current.wasKilled();
       current.close();
+      if (lastRequestKilled) {
+        throw new SandboxException(
+            "a process of the sandbox was killed during the replay",
+            "repeat the replay, and check the machine's free memory");
+      }
       throw new SandboxException(
-          System.nanoTime() - startNanos >= timeoutNanos
+          timedOut
               ? "the replay exceeded its timeout of " + options.jobTimeout().toSeconds() + " s"
               : "the sandbox exited during the replay (" + e + ")",
           "see the sandbox worker's standard error");

@@ -196,6 +196,10 @@ public final class SandboxWorker implements AutoCloseable {
                               readers))
                   .proveCandidate(candidate)
               : slot.rerunBundle(job.bundle(), configuration.get());
+      if (slot.wasLastRequestKilled()) {
+        LOGGER.warn("job {} will be repeated, because its sandbox was killed", job.jobId());
+        return;
+      }
       if (job.bundle() != null && !computeFingerprints(job, candidate).equals(fingerprints)) {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;

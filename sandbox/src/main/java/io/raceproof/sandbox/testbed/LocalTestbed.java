@@ -85,6 +85,7 @@ public final class LocalTestbed implements Testbed {
    */
   public boolean discardOutdatedProcesses(Set<String> services) {
     List<String> outdated = services.stream().filter(startupReplies::refreshRecording).toList();
+    outdated.forEach(pool.getStartFailures()::removeFailure);
     pool.listProcesses(process -> outdated.contains(process.getService()))
         .forEach(ServiceProcess::kill);
     return !outdated.isEmpty();

@@ -36,6 +36,8 @@ public final class ProcessPool {
   private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
 
   private final Set<String> buildPaths = new HashSet<>();
+  private final StartFailures startFailures = new StartFailures();
+  private boolean discardedKilledProcess;
   private long nextProcessKey;
   private int gatePort;
 
@@ -58,6 +60,28 @@ public final class ProcessPool {
       disabled |= sharing.disableService(process.getService());
     }
     return disabled;
+  }
+
+  StartFailures getStartFailures() {
+    return startFailures;
+  }
+
+  /** Discards the processes that have ended, including any that was killed while it was idle. */
+  public synchronized void beginJob() {
+    discardEndedProcesses();
+    discardedKilledProcess = false;
+  }
+
+  /** Whether a signal from outside has ended a process since {@link #beginJob}. */
+  public synchronized boolean hasKilledProcess() {
+    return discardedKilledProcess || !listProcesses(ServiceProcess::wasKilledFromOutside).isEmpty();
+  }
+
+  private void discardEndedProcesses() {
+    disableSharingAfterFailure();
+    List<ServiceProcess> ended = listProcesses(process -> !process.isAlive());
+    discardedKilledProcess |= ended.stream().anyMatch(ServiceProcess::wasKilledFromOutside);
+    processes.values().removeAll(ended);
   }
 
   /** Must precede the first launch. */
@@ -241,8 +265,7 @@ public final class ProcessPool {
 
   /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
   private List<Origin> serveOrigins(Collection<Origin> origins, State latestState) {
-    disableSharingAfterFailure();
-    processes.values().removeIf(process -> !process.isAlive());
+    discardEndedProcesses();
     List<Origin> unserved = new ArrayList<>();
     for (Origin origin : origins) {
       if (findProcess(origin).isEmpty() && !assignWarmProcess(origin, latestState)) {
@@ -275,6 +298,7 @@ public final class ProcessPool {
   }
 
   private ServiceProcess launchProcess(String service) {
+    startFailures.requireNoRecentFailure(service);
     long processKey = nextProcessKey++;
     ServiceProcess process = launcher.launchProcess(service, processKey, gatePort);
     processes.put(processKey, process);

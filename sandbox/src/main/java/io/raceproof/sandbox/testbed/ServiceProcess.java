@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** One running catalog command, and what its agent has reported. Thread-safe. */
 final class ServiceProcess {
 
-  private static final int SIGKILL_STATUS = 137;
   private static final int MAX_UNANSWERED_COUNT = 3;
 
   private final String service;
@@ -39,6 +38,7 @@ final class ServiceProcess {
   private volatile @Nullable Origin origin;
   private volatile State state = State.STARTING;
   private volatile @Nullable SandboxException killCause;
+  private volatile boolean killedBySandbox;
 
   /** A process passes through these in order. */
   enum State {
@@ -75,7 +75,17 @@ final class ServiceProcess {
 
   /** Whether the process has exited with an error of its own. */
   boolean hasFailed() {
-    return !process.isAlive() && process.exitValue() != 0 && process.exitValue() != SIGKILL_STATUS;
+    return !process.isAlive() && process.exitValue() != 0 && process.exitValue() != ProcessTrees.SIGKILL_STATUS;
+  }
+
+  boolean wasKilledFromOutside() {
+    return ProcessTrees.wasKilled(process) && !killedBySandbox;
+  }
+
+  Duration readCpuTime() {
+    return Stream.concat(Stream.of(getHandle()), process.descendants())
+        .flatMap(handle -> handle.info().totalCpuDuration().stream())
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   State getState() {
@@ -221,6 +231,9 @@ final class ServiceProcess {
   }
 
   void kill() {
+    if (process.isAlive()) {
+      killedBySandbox = true;
+    }
     ProcessTrees.killTree(process);
   }
 

@@ -69,7 +69,7 @@ final class Startup {
         }
         starting.stream()
             .sorted(Comparator.comparing(Startup::isReachable))
-            .forEach(Startup::requireTimeLeft);
+            .forEach(process -> requireTimeLeft(process, detector));
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
       return List.of();
@@ -182,7 +182,7 @@ final class Startup {
         && (process.getEntry().port() == null || !process.listPorts().isEmpty());
   }
 
-  private static void requireTimeLeft(ServiceProcess process) {
+  private void requireTimeLeft(ServiceProcess process, Supplier<QuiescenceDetector> detector) {
     Duration timeout = process.getEntry().startupTimeout();
     if (process.getUptime().compareTo(timeout) <= 0) {
       return;
@@ -193,10 +193,16 @@ final class Startup {
     } else if (!isReachable(process)) {
       problem = "did not listen on port " + process.getEntry().port();
     }
-    throw process.createFailure(
+    SandboxException failure = process.createFailure(
         problem + " within " + timeout.toSeconds() + " s",
         "check the command and port of `services."
             + process.getService()
             + "`, or raise its `startup_timeout`");
+    // A process that only lacked CPU time may well start at the next attempt.
+    if (process.readCpuTime().compareTo(timeout.dividedBy(2)) > 0
+        || detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT)) {
+      pool.getStartFailures().addFailure(process, failure);
+    }
+    throw failure;
   }
 }

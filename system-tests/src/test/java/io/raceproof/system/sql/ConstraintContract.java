@@ -174,7 +174,7 @@ abstract class ConstraintContract extends SeedingContract {
 
     assertThat(listDoubts(constraints, INSERT))
         .containsExactly("table notes has " + expected + " in production, but not in the sandbox");
-    assertThat(constraints.digest()).startsWith(readConstraints().digest().split("\\.")[0]);
+    assertThat(constraints.digest()).startsWith(readConstraints().digest().split("\\.", -1)[0]);
   }
 
   @Test

@@ -22,6 +22,11 @@ public interface PrivateServer extends Closeable {
    */
   int getPort();
 
+  /** Whether the server's process started and has since ended. */
+  default boolean hasExited() {
+    return false;
+  }
+
   /**
    * Creates what {@code operation} needs before a service connects, such as its database. Any
    * thread may call it.

@@ -186,6 +186,10 @@ public final class StoreSet implements Closeable {
     routeListener = listener;
   }
 
+  public synchronized boolean hasExitedServer() {
+    return servers.getServersByRoot().values().stream().anyMatch(PrivateServer::hasExited);
+  }
+
   public synchronized int countServers() {
     return servers.getServersByRoot().size();
   }

@@ -160,6 +160,10 @@ final class RedisServer implements Closeable {
     return keys;
   }
 
+  boolean hasExited() {
+    return !process.isAlive();
+  }
+
   @Override
   public void close() throws IOException {
     process.destroyForcibly().onExit().join();

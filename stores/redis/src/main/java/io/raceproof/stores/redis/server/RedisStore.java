@@ -59,6 +59,11 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   }
 
   @Override
+  public boolean hasExited() {
+    return server.hasExited();
+  }
+
+  @Override
   public int getPort() {
     return proxy.getPort();
   }

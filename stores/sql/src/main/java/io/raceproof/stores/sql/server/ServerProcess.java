@@ -116,6 +116,10 @@ public final class ServerProcess implements Closeable {
     return errors;
   }
 
+  boolean hasExited() {
+    return process != null && !process.isAlive();
+  }
+
   @Override
   public void close() throws IOException {
     if (process != null) {

@@ -59,6 +59,7 @@ final class SqlStore implements PrivateStore {
   private long unshiftedEndMillis;
 
   private @Nullable SqlServer server;
+  private @Nullable ServerProcess serverProcess;
   private ServerSeed loadedSeed = new ServerSeed(List.of(), event -> false);
 
   SqlStore(StoreEnvironment environment) throws IOException {
@@ -69,6 +70,11 @@ final class SqlStore implements PrivateStore {
   @Override
   public int getPort() {
     return port;
+  }
+
+  @Override
+  public synchronized boolean hasExited() {
+    return serverProcess != null && serverProcess.hasExited();
   }
 
   @Override
@@ -228,9 +234,11 @@ final class SqlStore implements PrivateStore {
   private SqlServer startServer(SqlDialect dialect, String product) throws IOException {
     ServerProcess process = new ServerProcess(environment.dataDirectory());
     try {
-      return dialect == SqlDialect.POSTGRESQL
+      SqlServer started = dialect == SqlDialect.POSTGRESQL
           ? new PostgresServer(process, port)
           : new MysqlServer(process, port, product);
+      serverProcess = process;
+      return started;
     } catch (IOException | RuntimeException e) {
       process.close();
       throw e;
