@@ -1,9 +1,11 @@
 package io.raceproof.sandbox.testbed;
 
 import io.raceproof.protocol.config.ServiceEntry;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -35,7 +37,15 @@ public final class CatalogPaths {
     return texts
         .flatMap(SEPARATOR::splitAsStream)
         .filter(token -> !token.isEmpty())
-        .map(workingDirectory::resolve)
+        .flatMap(token -> resolveToken(workingDirectory, token).stream())
         .toList();
+  }
+
+  private static Optional<Path> resolveToken(Path workingDirectory, String token) {
+    try {
+      return Optional.of(workingDirectory.resolve(token));
+    } catch (InvalidPathException notEncodable) {
+      return Optional.empty();
+    }
   }
 }
