@@ -149,7 +149,8 @@ final class HostProcess implements AutoCloseable {
 
   /** Call it once the pipe has broken, and before {@link #close()}. */
   boolean wasKilled() {
-    var unused = process.onExit().completeOnTimeout(process, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    var unused =
+        process.onExit().completeOnTimeout(process, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     return ProcessTrees.wasKilled(process);
   }
 

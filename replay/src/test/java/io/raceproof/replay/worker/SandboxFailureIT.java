@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
@@ -13,7 +14,6 @@ import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
@@ -110,8 +110,12 @@ class SandboxFailureIT {
     void addJob(long jobId) {
       Candidate candidate =
           TraceBuilder.createCandidate(
-              new TraceBuilder(1, 100, 140).addAccess(110, AccessType.READ, "stock", 0).addAccess(120, AccessType.WRITE, "stock", 1),
-              new TraceBuilder(2, 100, 140).addAccess(110, AccessType.READ, "stock", 0).addAccess(120, AccessType.WRITE, "stock", 2));
+              new TraceBuilder(1, 100, 140)
+                  .addAccess(110, AccessType.READ, "stock", 0)
+                  .addAccess(120, AccessType.WRITE, "stock", 1),
+              new TraceBuilder(2, 100, 140)
+                  .addAccess(110, AccessType.READ, "stock", 0)
+                  .addAccess(120, AccessType.WRITE, "stock", 2));
       jobs.add(new ReplayJob(jobId, PackedCandidate.of(candidate).compressed(), null));
     }
 

@@ -75,7 +75,9 @@ final class ServiceProcess {
 
   /** Whether the process has exited with an error of its own. */
   boolean hasFailed() {
-    return !process.isAlive() && process.exitValue() != 0 && process.exitValue() != ProcessTrees.SIGKILL_STATUS;
+    return !process.isAlive()
+        && process.exitValue() != 0
+        && process.exitValue() != ProcessTrees.SIGKILL_STATUS;
   }
 
   boolean wasKilledFromOutside() {

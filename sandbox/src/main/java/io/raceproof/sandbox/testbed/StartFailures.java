@@ -23,7 +23,8 @@ final class StartFailures {
         process.getService(),
         new Failure(
             failure.toVerdict(),
-            Instant.now().plus(process.getEntry().startupTimeout().multipliedBy(TIMEOUTS_PER_RETRY))));
+            Instant.now()
+                .plus(process.getEntry().startupTimeout().multipliedBy(TIMEOUTS_PER_RETRY))));
   }
 
   void removeFailure(String service) {

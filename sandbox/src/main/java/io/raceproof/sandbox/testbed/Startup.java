@@ -193,11 +193,12 @@ final class Startup {
     } else if (!isReachable(process)) {
       problem = "did not listen on port " + process.getEntry().port();
     }
-    SandboxException failure = process.createFailure(
-        problem + " within " + timeout.toSeconds() + " s",
-        "check the command and port of `services."
-            + process.getService()
-            + "`, or raise its `startup_timeout`");
+    SandboxException failure =
+        process.createFailure(
+            problem + " within " + timeout.toSeconds() + " s",
+            "check the command and port of `services."
+                + process.getService()
+                + "`, or raise its `startup_timeout`");
     // A process that only lacked CPU time may well start at the next attempt.
     if (process.readCpuTime().compareTo(timeout.dividedBy(2)) > 0
         || detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT)) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -14,6 +15,10 @@ import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.events.AliasEvent;
+import org.yaml.snakeyaml.events.CollectionEndEvent;
+import org.yaml.snakeyaml.events.CollectionStartEvent;
+import org.yaml.snakeyaml.events.Event;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -37,6 +42,7 @@ record YamlValue(Path file, String keyPath, Node node) {
     try {
 
       String source = text.stripLeading().startsWith("{") ? adaptJson(text) : text;
+      rejectRecursiveAliases(file, source, options);
       List<YamlValue> documents = new ArrayList<>();
       new Yaml(options)
           .composeAll(new StringReader(source))
@@ -56,6 +62,25 @@ record YamlValue(Path file, String keyPath, Node node) {
           e);
     } catch (YAMLException e) {
       throw new IllegalArgumentException(file + ": invalid YAML: " + e.getMessage(), e);
+    }
+  }
+
+  /** SnakeYAML never returns from merging a node into itself. */
+  private static void rejectRecursiveAliases(Path file, String source, LoaderOptions options) {
+    List<String> openAnchors = new ArrayList<>();
+    for (Event event : new Yaml(options).parse(new StringReader(source))) {
+      if (openAnchors.size() > options.getNestingDepthLimit() + 1) {
+        // Composing reports this limit.
+        return;
+      } else if (event instanceof CollectionStartEvent start) {
+        openAnchors.add(Objects.requireNonNullElse(start.getAnchor(), ""));
+      } else if (event instanceof CollectionEndEvent) {
+        openAnchors.remove(openAnchors.size() - 1);
+      } else if (event instanceof AliasEvent alias && openAnchors.contains(alias.getAnchor())) {
+        throw new IllegalArgumentException(
+            "%s:%d: invalid YAML: the alias *%s is inside the node that it names"
+                .formatted(file, alias.getStartMark().getLine() + 1, alias.getAnchor()));
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,6 +101,13 @@ class ConfigurationParserTest {
     assertThat(parseText("{\n\t\"services\": {\n\t\t\"a\": {\"command\":[\"bin\\/a\"]}}}"))
         .isEqualTo(parseText("services: {a: {command: bin/a}}"));
     assertThat(parseText("# nothing yet\n")).isEqualTo(Configuration.EMPTY);
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rejectsAnAliasInsideItsOwnAnchor() {
+    assertThatThrownBy(() -> parseText("services:\n  cart: &base\n    <<: *base\n"))
+        .hasMessageEndingWith(":3: invalid YAML: the alias *base is inside the node that it names");
   }
 
   @ParameterizedTest

@@ -234,9 +234,10 @@ final class SqlStore implements PrivateStore {
   private SqlServer startServer(SqlDialect dialect, String product) throws IOException {
     ServerProcess process = new ServerProcess(environment.dataDirectory());
     try {
-      SqlServer started = dialect == SqlDialect.POSTGRESQL
-          ? new PostgresServer(process, port)
-          : new MysqlServer(process, port, product);
+      SqlServer started =
+          dialect == SqlDialect.POSTGRESQL
+              ? new PostgresServer(process, port)
+              : new MysqlServer(process, port, product);
       serverProcess = process;
       return started;
     } catch (IOException | RuntimeException e) {
