@@ -26,7 +26,10 @@ public final class Hooks {
               "java.lang.Thread",
               "java.lang.VirtualThread"),
           Hook.forBootstrap(
-              "redis-consumer", ROOT + "redis", "java.util.concurrent.CompletableFuture"),
+              "redis-consumer",
+              ROOT + "redis",
+              "java.util.concurrent.CompletableFuture",
+              "javax.net.ssl.SSLContext"),
           Hook.forLibrary(
               "kafka",
               ROOT + "kafka",

@@ -82,14 +82,8 @@ final class ConnectionAdvice {
   }
 
   @Before(type = CONNECTION, method = "readProtocolWithCheckingBroken()")
-  static @Nullable JedisSession beginRead(
-      @This Connection connection, @Field("inputStream") @Nullable InputStream input) {
-    JedisSession session =
-        AgentRuntime.getBackend().isReplay() ? null : JedisSession.findSession(input);
-    if (session != null) {
-      session.readProbeReplies(connection);
-    }
-    return session;
+  static @Nullable JedisSession beginRead(@Field("inputStream") @Nullable InputStream input) {
+    return AgentRuntime.getBackend().isReplay() ? null : JedisSession.findSession(input);
   }
 
   @After(type = CONNECTION, method = "readProtocolWithCheckingBroken()")

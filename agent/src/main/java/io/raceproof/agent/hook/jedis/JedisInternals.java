@@ -1,17 +1,20 @@
 package io.raceproof.agent.hook.jedis;
 
+import io.raceproof.agent.hook.redis.ProbeConnector;
 import io.raceproof.agent.hook.redis.RedisSizes;
+import io.raceproof.agent.util.Reflection;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisValue;
-import java.lang.invoke.MethodHandle;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.util.RedisInputStream;
@@ -24,7 +27,6 @@ final class JedisInternals {
   static final VarHandle SOCKET;
   static final VarHandle INPUT_STREAM;
   static final VarHandle OUTPUT_STREAM;
-  private static final MethodHandle READ_REPLY;
 
   static {
     try {
@@ -34,11 +36,6 @@ final class JedisInternals {
       INPUT_STREAM = lookup.findVarHandle(Connection.class, "inputStream", RedisInputStream.class);
       OUTPUT_STREAM =
           lookup.findVarHandle(Connection.class, "outputStream", RedisOutputStream.class);
-      READ_REPLY =
-          lookup.findVirtual(
-              Connection.class,
-              "readProtocolWithCheckingBroken",
-              MethodType.methodType(Object.class));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("unsupported Jedis version: " + e.getMessage(), e);
     }
@@ -46,8 +43,25 @@ final class JedisInternals {
 
   private JedisInternals() {}
 
-  static @Nullable Object readReply(Connection connection) throws Throwable {
-    return READ_REPLY.invoke(connection);
+  /** Returns a connector that uses the connection's socket factory, if this version has one. */
+  static @Nullable ProbeConnector findConnector(Connection connection) {
+    Object factory;
+    try {
+      Field field = Connection.class.getDeclaredField("socketFactory");
+      field.setAccessible(true);
+      factory = field.get(connection);
+    } catch (ReflectiveOperationException absent) {
+      return null;
+    }
+    return address -> {
+      Socket socket = (Socket) Reflection.requireProperty(factory, "createSocket");
+      // A factory follows failovers and DNS.
+      if (socket instanceof SSLSocket && address.equals(socket.getRemoteSocketAddress())) {
+        return socket;
+      }
+      socket.close();
+      throw new IOException("the socket factory no longer connects to " + address + " with TLS");
+    };
   }
 
   /** Converts a decoded reply, in which an error is an exception and a map is a list of entries. */

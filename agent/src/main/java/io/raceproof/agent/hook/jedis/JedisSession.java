@@ -1,6 +1,6 @@
 package io.raceproof.agent.hook.jedis;
 
-import io.raceproof.agent.hook.redis.Probe;
+import io.raceproof.agent.hook.redis.ProbeConnector;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.hook.redis.RedisSizes;
@@ -20,6 +20,7 @@ import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.exceptions.JedisConnectionException;
@@ -47,13 +48,17 @@ final class JedisSession {
   private final Queue<byte[]> prefetchedReplies = new ConcurrentLinkedQueue<>();
   private long sentCount;
   private long answeredCount;
-  private boolean readingProbeReply;
+
   private boolean subscribed;
 
   private JedisSession(Connection connection) {
     socket = (Socket) JedisInternals.SOCKET.get(connection);
     output = (OutputStream) JedisInternals.OUTPUT_STREAM.get(connection);
     session.setAddress(socket.getRemoteSocketAddress());
+    session.setConnector(
+        socket instanceof SSLSocket
+            ? JedisInternals.findConnector(connection)
+            : ProbeConnector.PLAINTEXT);
   }
 
   /** Connects as {@code sendCommand} is about to, with the same failure, to learn the address. */
@@ -83,36 +88,14 @@ final class JedisSession {
   }
 
   void beginCommand(RedisCommand command) {
-    Probe identityProbe = session.createIdentityProbe(command);
-    SentCommand sent = new SentCommand(sentCount - 1);
-    if (identityProbe != null) {
-      unanswered.add(sent);
-      sendProbe(sent, identityProbe);
-    }
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
     if (subscribed) {
       anySubscribed = true;
     }
-    if (call == null) {
-      return;
-    }
-    sent.call = call;
-    if (identityProbe == null) {
-      unanswered.add(sent);
-    }
-    call.passGate().join();
-    sendProbe(sent, call.getProbe());
-  }
-
-  private void sendProbe(SentCommand sent, @Nullable Probe probe) {
-    if (probe != null) {
-      try {
-        output.write(probe.command().toBytes().unwrap());
-        sent.probes = sent.probes.isEmpty() ? List.of(probe) : List.of(sent.probes.get(0), probe);
-      } catch (IOException e) {
-        closeSocket();
-      }
+    if (call != null) {
+      unanswered.add(new SentCommand(sentCount - 1, call));
+      call.passGate().join();
     }
   }
 
@@ -127,41 +110,10 @@ final class JedisSession {
     }
   }
 
-  /** Consumes the probes' replies that precede the reply which Jedis is about to read. */
-  void readProbeReplies(Connection connection) {
-    SentCommand next = unanswered.peek();
-    if (next != null && next.index == answeredCount && !next.probes.isEmpty()) {
-      List<Probe> probes = next.probes;
-      next.probes = List.of();
-      // All replies are read first, so that a failing listener cannot leave one in the stream.
-      List<RedisValue> replies = probes.stream().map(probe -> readProbeReply(connection)).toList();
-      for (int index = 0; index < probes.size(); index++) {
-        probes.get(index).onReply().accept(replies.get(index));
-      }
-    }
-  }
-
-  private RedisValue readProbeReply(Connection connection) {
-    readingProbeReply = true;
-    Object reply;
-    try {
-      reply = JedisInternals.readReply(connection);
-    } catch (JedisDataException errorReply) {
-      reply = errorReply;
-    } catch (Throwable connectionFailure) {
-      // The service's own read would have failed in the same way.
-      failCommands(getCompletion(connectionFailure));
-      throw new HostException(connectionFailure);
-    } finally {
-      readingProbeReply = false;
-    }
-    return JedisInternals.convertReply(reply);
-  }
-
   void endRead(@Nullable Object reply, @Nullable Throwable failure) {
     if (failure != null && !(failure instanceof JedisDataException)) {
       failCommands(getCompletion(failure));
-    } else if (!readingProbeReply) {
+    } else {
       RedisCall call = takeAnsweredCall();
       if (call != null && JedisInternals.estimateBytes(reply) > RedisSizes.MAX_BYTES) {
         call.completeOversized();
@@ -184,9 +136,7 @@ final class JedisSession {
 
   void failCommands(Completion completion) {
     for (SentCommand sent = unanswered.poll(); sent != null; sent = unanswered.poll()) {
-      if (sent.call != null) {
-        sent.call.failCall(completion);
-      }
+      sent.call.failCall(completion);
     }
     answeredCount = sentCount;
   }
@@ -217,7 +167,7 @@ final class JedisSession {
     }
   }
 
-  /** Makes Jedis meet a failure that the agent's own I/O met first. */
+  /** Makes Jedis meet a failure that the prefetch in replay mode met first. */
   private void closeSocket() {
     try {
       socket.close();
@@ -232,18 +182,6 @@ final class JedisSession {
         : Completion.FAILED;
   }
 
-  /**
-   * A recorded or probed command. Others are only counted, so that a long pipeline costs no memory.
-   */
-  private static final class SentCommand {
-    final long index;
-    @Nullable RedisCall call;
-
-    /** The unanswered probes: at most one for the identity and one for the pre-image. */
-    List<Probe> probes = List.of();
-
-    SentCommand(long index) {
-      this.index = index;
-    }
-  }
+  /** A recorded command. Others are only counted, so that a long pipeline costs no memory. */
+  private record SentCommand(long index, RedisCall call) {}
 }

@@ -1,12 +1,13 @@
 package io.raceproof.agent.hook.lettuce;
 
-import io.lettuce.core.protocol.CommandType;
 import io.lettuce.core.protocol.DefaultEndpoint;
 import io.lettuce.core.protocol.RedisCommand;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.Issuer;
-import io.raceproof.agent.hook.redis.Probe;
+import io.raceproof.agent.hook.redis.ProbeConnector;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
@@ -17,10 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Begins each command's call, adds its probe, and in replay mode defers it to its gate.
- * Thread-safe.
- */
+/** Begins each command's call, and in replay mode defers it to its gate. Thread-safe. */
 final class CommandWriter {
   private static final WeakIdentityMap<Object, RedisSession> SESSIONS = new WeakIdentityMap<>();
 
@@ -30,15 +28,29 @@ final class CommandWriter {
     return SESSIONS.computeIfAbsent(endpoint, unused -> new RedisSession());
   }
 
-  /** The handshake selects the URI's database without passing through the endpoint. */
+  static void setChannel(Object endpoint, Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    RedisSession session = getSession(endpoint);
+    session.setConnector(
+        tls == null ? ProbeConnector.PLAINTEXT : ProbeConnector.forEngine(tls.engine()));
+    session.setAddress(channel.remoteAddress());
+  }
+
+  /** The handshake logs in and selects the database without passing through the endpoint. */
   static void observeHandshake(Object endpoint, RedisCommand<?, ?, ?> command) {
-    if (command.getType() == CommandType.SELECT || command.getType().toString().equals("HELLO")) {
-      getSession(endpoint).allowKeylessCommands();
+    String name = command.getType().toString();
+    if (!name.equals("SELECT") && !name.equals("HELLO") && !name.equals("AUTH")) {
+      return;
     }
-    if (command.getType() == CommandType.SELECT) {
-      getSession(endpoint)
-          .selectDatabase(
-              (int) Objects.requireNonNull(LettuceCommands.convertCommand(command)).getLong(0));
+    RedisSession session = getSession(endpoint);
+    var converted = Objects.requireNonNull(LettuceCommands.convertCommand(command));
+    if (name.equals("SELECT")) {
+      session.selectDatabase((int) converted.getLong(0));
+    } else {
+      session.observeLogin(converted);
+    }
+    if (!name.equals("AUTH")) {
+      session.allowKeylessCommands();
     }
   }
 
@@ -50,11 +62,9 @@ final class CommandWriter {
     }
     RedisSession session = getSession(endpoint);
     boolean replay = AgentRuntime.getBackend().isReplay();
-    InterceptedBatch batch = new InterceptedBatch();
     for (RedisCommand<Object, Object, ?> command : commands) {
       // Lettuce writes a command again after a failed write.
-      RedisCall call =
-          PendingReplies.isPending(command) ? null : beginCall(session, command, batch);
+      RedisCall call = PendingReplies.isPending(command) ? null : beginCall(session, command);
       CompletableFuture<Void> gate = CompletableFuture.allOf();
       if (call != null) {
         PendingReplies.expectReply(
@@ -63,22 +73,16 @@ final class CommandWriter {
             call::failCall,
             call::completeOversized);
         gate = call.passGate();
-        addProbe(call.getProbe(), batch);
       }
-      batch.add(command);
       if (replay) {
         writeAfterGate(endpoint, command, gate, call != null && !call.isPoll());
       }
-    }
-    if (!replay && batch.size() > commands.size()) {
-      endpoint.write(batch);
-      return true;
     }
     return replay;
   }
 
   private static @Nullable RedisCall beginCall(
-      RedisSession session, RedisCommand<?, ?, ?> command, InterceptedBatch batch) {
+      RedisSession session, RedisCommand<?, ?, ?> command) {
     var converted = LettuceCommands.convertCommand(command);
     if (converted == null) {
       session.skipOversizedCommand();
@@ -87,7 +91,7 @@ final class CommandWriter {
     if (command.getClass().getName().equals("io.lettuce.core.cluster.ClusterCommand")) {
       session.allowKeylessCommands();
     }
-    addProbe(session.createIdentityProbe(converted), batch);
+
     Issuer issuer = RoutingAdvice.takeIssuer(command);
     return issuer == null
         ? session.beginCommand(converted)
@@ -100,14 +104,6 @@ final class CommandWriter {
       RoutingAdvice.saveIssuer(command, call.getIssuer());
     }
     call.completeCall(reply);
-  }
-
-  private static void addProbe(@Nullable Probe probe, InterceptedBatch batch) {
-    if (probe != null) {
-      RedisCommand<Object, Object, ?> command = LettuceCommands.createCommand(probe.command());
-      PendingReplies.expectReply(command, probe.onReply(), completion -> {}, () -> {});
-      batch.add(command);
-    }
   }
 
   /** Blocking the caller keeps its commands in order, but an event loop must never block. */

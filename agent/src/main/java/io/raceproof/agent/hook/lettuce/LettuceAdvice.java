@@ -31,7 +31,12 @@ final class LettuceAdvice {
 
   @Before(type = ENDPOINT, method = "notifyChannelActive(")
   static void setAddress(@This DefaultEndpoint endpoint, @Argument(0) Channel channel) {
-    CommandWriter.getSession(endpoint).setAddress(channel.remoteAddress());
+    CommandWriter.setChannel(endpoint, channel);
+  }
+
+  @Before(type = COMMAND, method = "encode(", skipBody = true)
+  static @Nullable Object writeEncoding(@This Object command, @Argument(0) ByteBuf output) {
+    return LettuceCommands.tryWriteEncoding(command, output) ? command : null;
   }
 
   @Before(

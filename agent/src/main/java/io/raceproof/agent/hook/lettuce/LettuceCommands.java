@@ -1,57 +1,96 @@
 package io.raceproof.agent.hook.lettuce;
 
 import io.lettuce.core.codec.ByteArrayCodec;
-import io.lettuce.core.output.CommandOutput;
-import io.lettuce.core.protocol.Command;
+import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.protocol.CommandArgs;
-import io.lettuce.core.protocol.CommandType;
+import io.lettuce.core.protocol.CommandWrapper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.raceproof.agent.hook.redis.RedisSizes;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.HostException;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.Resp;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between Lettuce's commands and Raceproof's, independently of the connection's codec. */
+/**
+ * Converts Lettuce's commands to Raceproof's, independently of the connection's codec. An
+ * application's codec may consume its argument or have state, so it runs once for each write:
+ * Lettuce sends the encoding that the conversion has produced. Thread-safe.
+ */
 final class LettuceCommands {
+  private static final VarHandle CODEC;
+
+  /** By innermost command, until Lettuce encodes it. */
+  private static final WeakIdentityMap<Object, Encoding> ENCODINGS = new WeakIdentityMap<>();
+
+  /** The bytes that were encoded before the end, or before the codec's {@code failure}. */
+  private record Encoding(ByteBuf bytes, @Nullable Throwable failure) {}
+
+  static {
+    try {
+      CODEC =
+          MethodHandles.privateLookupIn(CommandArgs.class, MethodHandles.lookup())
+              .findVarHandle(CommandArgs.class, "codec", io.lettuce.core.codec.RedisCodec.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("unsupported Lettuce version: " + e.getMessage(), e);
+    }
+  }
+
   private LettuceCommands() {}
 
-  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES}. */
+  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES} or cannot be encoded. */
   static @Nullable RedisCommand convertCommand(
       io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
-    ByteBuf buffer = Unpooled.buffer(128, RedisSizes.MAX_BYTES);
+    var innermost = CommandWrapper.unwrap(command);
+    Encoding encoding =
+        hasPureCodec(command)
+            ? encodeCommand(command, RedisSizes.MAX_BYTES)
+            : ENCODINGS.computeIfAbsent(
+                innermost, unused -> encodeCommand(innermost, Integer.MAX_VALUE));
+    return encoding.failure != null || encoding.bytes.readableBytes() > RedisSizes.MAX_BYTES
+        ? null
+        : RedisCommand.fromValue(
+            Resp.decodeValue(Bytes.wrap(ByteBufUtil.getBytes(encoding.bytes))));
+  }
+
+  /** Repeats the outcome of the conversion's encoding of {@code command}, if there was one. */
+  static boolean tryWriteEncoding(Object command, ByteBuf output) {
+    Encoding encoding = ENCODINGS.remove(command);
+    if (encoding == null) {
+      return false;
+    }
+    try {
+      output.writeBytes(encoding.bytes);
+    } catch (RuntimeException | Error failure) {
+      throw new HostException(failure);
+    }
+    if (encoding.failure != null) {
+      throw new HostException(encoding.failure);
+    }
+    return true;
+  }
+
+  private static boolean hasPureCodec(io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
+    CommandArgs<?, ?> arguments = command.getArgs();
+    Class<?> codec = arguments == null ? StringCodec.class : CODEC.get(arguments).getClass();
+    return codec == StringCodec.class || codec == ByteArrayCodec.class;
+  }
+
+  /** The buffer wraps an array, which needs no release. */
+  private static Encoding encodeCommand(
+      io.lettuce.core.protocol.RedisCommand<?, ?, ?> command, int maxBytes) {
+    ByteBuf buffer = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 128, maxBytes);
     try {
       command.encode(buffer);
-      return RedisCommand.fromValue(Resp.decodeValue(Bytes.wrap(ByteBufUtil.getBytes(buffer))));
-    } catch (IndexOutOfBoundsException oversized) {
-      return null;
-    } finally {
-      buffer.release();
+      return new Encoding(buffer, null);
+    } catch (RuntimeException | Error failure) {
+      return new Encoding(buffer, failure);
     }
-  }
-
-  /** Returns a command whose reply only {@link PendingReplies} reads. */
-  @SuppressWarnings("unchecked")
-  static Command<Object, Object, ?> createCommand(RedisCommand command) {
-    CommandArgs<byte[], byte[]> arguments = new CommandArgs<>(ByteArrayCodec.INSTANCE);
-    command.arguments().forEach(argument -> arguments.add(argument.unwrap()));
-    Command<?, ?, ?> created =
-        new Command<>(CommandType.valueOf(command.name()), new DiscardingOutput(), arguments);
-    return (Command<Object, Object, ?>) created;
-  }
-
-  private static final class DiscardingOutput extends CommandOutput<byte[], byte[], Boolean> {
-    DiscardingOutput() {
-      super(ByteArrayCodec.INSTANCE, true);
-    }
-
-    @Override
-    public void set(@Nullable ByteBuffer bytes) {}
-
-    @Override
-    public void set(long integer) {}
   }
 }

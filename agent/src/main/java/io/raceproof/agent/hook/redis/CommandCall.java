@@ -7,6 +7,7 @@ import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.codec.Bytes;
@@ -34,11 +35,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandCall implements RedisCall, ContentSource {
 
+  /**
+   * The probe of each task's discarded call. A client repeats such a command from an event loop,
+   * which cannot wait for another probe.
+   */
+  private static final WeakIdentityMap<Task, AnsweredProbe> DISCARDED_PROBES =
+      new WeakIdentityMap<>();
+
+  private record AnsweredProbe(RedisEndpoint endpoint, RedisCommand command, RedisValue reply) {}
+
   private final RedisEndpoint endpoint;
   private final RedisRequest request;
   private final Command step;
   private final Site site;
-  private final @Nullable RedisCommand probe;
+
   private final @Nullable Bytes listedPattern;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
   private volatile long probedTtlMillis;
@@ -46,9 +56,11 @@ final class CommandCall implements RedisCall, ContentSource {
   private Completion completion = Completion.PENDING;
   private long replyBytes;
   private String store;
+  private boolean identityPending;
+  private volatile @Nullable AnsweredProbe answeredProbe;
+  private volatile boolean ended;
 
-  private CommandCall(
-      RedisEndpoint endpoint, RedisRequest request, Command step, Site site, boolean mayProbe) {
+  private CommandCall(RedisEndpoint endpoint, RedisRequest request, Command step, Site site) {
     this.step = step;
     this.endpoint = endpoint;
     store = endpoint.getStore();
@@ -56,13 +68,14 @@ final class CommandCall implements RedisCall, ContentSource {
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
     listedPattern = KeyListings.trackPattern(step.getTask(), command);
     this.site = site;
-    probe =
-        mayProbe && command != null ? PreImageSampler.sampleProbe(endpoint, site, command) : null;
   }
 
   /** The application must not be able to modify the arguments of {@code request}. */
   static @Nullable CommandCall begin(
-      RedisEndpoint endpoint, RedisRequest request, boolean mayProbe, @Nullable Site knownSite) {
+      RedisEndpoint endpoint,
+      RedisRequest request,
+      @Nullable ProbeRoute route,
+      @Nullable Site knownSite) {
     Task task = Tracer.getOrStartTask();
     if (task == null) {
       return null;
@@ -84,7 +97,17 @@ final class CommandCall implements RedisCall, ContentSource {
             requestBytes,
             () ->
                 hashKeys(endpoint, new RedisRedaction(task.getRedactor()).redactRequest(request)));
-    return step == null ? null : new CommandCall(endpoint, request, step, site, mayProbe);
+    if (step == null) {
+      return null;
+    }
+    CommandCall call = new CommandCall(endpoint, request, step, site);
+    if (route != null) {
+      if (!request.transaction()) {
+        call.runProbe(route, request.commands().get(0));
+      }
+      PipelinedCalls.addCall(call);
+    }
+    return call;
   }
 
   private static long[] hashKeys(RedisEndpoint endpoint, RedisRequest request) {
@@ -110,13 +133,39 @@ final class CommandCall implements RedisCall, ContentSource {
   }
 
   @Override
-  public @Nullable Probe getProbe() {
-    return probe == null ? null : new Probe(probe, this::completeProbe);
-  }
-
-  @Override
   public Issuer getIssuer() {
     return new Issuer(step.getTask(), site, 0);
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  List<Bytes> listKeys() {
+    return request.commands().stream()
+        .flatMap(command -> CommandTable.findKeys(command).stream())
+        .toList();
+  }
+
+  /** A reply is used only if it has arrived before {@code command} is sent. */
+  private void runProbe(ProbeRoute route, RedisCommand command) {
+    AnsweredProbe earlier = DISCARDED_PROBES.remove(step.getTask());
+    RedisCommand probe = PreImageSampler.sampleProbe(endpoint, site, command);
+    if (probe == null || PipelinedCalls.mayChangeKeys(listKeys())) {
+      return;
+    }
+    ProbeConnection connection = ProbeConnection.getOrOpen(route);
+    RedisValue probeReply = connection == null ? null : connection.executeCommand(probe);
+    if (probeReply == null
+        && earlier != null
+        && earlier.endpoint == endpoint
+        && earlier.command.equals(probe)) {
+      probeReply = earlier.reply;
+    }
+    if (probeReply != null) {
+      answeredProbe = new AnsweredProbe(endpoint, probe, probeReply);
+      completeProbe(probeReply);
+    }
   }
 
   private void completeProbe(RedisValue probeReply) {
@@ -154,11 +203,20 @@ final class CommandCall implements RedisCall, ContentSource {
 
   @Override
   public void discardCall() {
+    ended = true;
+    AnsweredProbe answered = answeredProbe;
+    if (answered != null) {
+      DISCARDED_PROBES.put(step.getTask(), answered);
+    }
     step.discard();
   }
 
   @Override
   public EventContent createContent(Redactor redactor) {
+    if (identityPending) {
+      endpoint.getServer().awaitProbe();
+      store = endpoint.getStore();
+    }
     RedisRedaction redaction = new RedisRedaction(redactor);
     RedisRequest redactedRequest = redaction.redactRequest(request);
     RedisValue redactedReply = reply == null ? null : redaction.redactReply(redactedRequest, reply);
@@ -196,7 +254,10 @@ final class CommandCall implements RedisCall, ContentSource {
   }
 
   private void endCall(Completion outcome) {
+    ended = true;
+    answeredProbe = null;
     completion = outcome;
+    identityPending = endpoint.getServer().isProbing();
     store = endpoint.getStore();
     // The task's next step needs its locks at once.
     if (RedisClassifier.mayAcquireLock(request) || step.getTask().holdsLock()) {

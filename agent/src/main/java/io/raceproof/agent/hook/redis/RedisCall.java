@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A recorded command in flight. A client hook passes its gate, sends its probe and then the
- * command, and ends it exactly once, on any thread.
+ * A recorded command in flight. A client hook passes its gate, sends the command, and ends it
+ * exactly once, on any thread.
  */
 public interface RedisCall {
   /** Returns a future that completes when the command may be sent: at once in record mode. */
@@ -17,11 +17,6 @@ public interface RedisCall {
 
   /** Whether this is a consumer's poll, whose gate may stay closed indefinitely. */
   boolean isPoll();
-
-  /** Returns the command to send immediately before this one, if any. */
-  default @Nullable Probe getProbe() {
-    return null;
-  }
 
   /** Returns null for a poll. */
   default @Nullable Issuer getIssuer() {

@@ -49,7 +49,7 @@ final class RedisEndpoint {
     return server;
   }
 
-  /** Returns the store identity, which is final for a command once its reply has arrived. */
+  /** Returns the store identity that the latest answered probe implies. */
   String getStore() {
     String name = server.getName();
     CachedStore cached = cachedStore;

@@ -33,15 +33,46 @@ public final class RedisSession {
   private int database;
   private @Nullable QueuedOperations<RedisCommand> queuedCommands;
   private @Nullable QueuedOperations<Bytes> watchedKeys;
-  private boolean probesSafe = true;
-  private long identityProbeSecond;
-  private boolean pooled;
+  private List<Bytes> credentials = List.of();
+  private @Nullable ProbeConnector connector;
+
+  /** Caches the fields above. */
+  private @Nullable ProbeRoute route;
+
   private boolean sendsKeylessCommands;
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
       endpoint = new RedisEndpoint(inet, database);
+      route = null;
     }
+  }
+
+  /** Without a connector, the agent opens no connection for this session's probes. */
+  public synchronized void setConnector(@Nullable ProbeConnector transport) {
+    connector = transport;
+    route = null;
+  }
+
+  /** Saves the credentials of an AUTH or HELLO for the probes' connection. */
+  public synchronized void observeLogin(RedisCommand command) {
+    if (command.name().equals("AUTH")) {
+      credentials = List.copyOf(command.arguments());
+    } else if (command.isKeyword(1, "AUTH")) {
+      credentials = command.getArgumentsFrom(2).stream().limit(2).toList();
+    }
+    route = null;
+  }
+
+  /** Returns a session of the same database and user, with no transaction. */
+  public synchronized RedisSession copyLogin() {
+    RedisSession copy = new RedisSession();
+    copy.endpoint = endpoint;
+    copy.database = database;
+    copy.credentials = credentials;
+    copy.connector = connector;
+    copy.sendsKeylessCommands = sendsKeylessCommands;
+    return copy;
   }
 
   public synchronized void selectDatabase(int index) {
@@ -56,32 +87,21 @@ public final class RedisSession {
     sendsKeylessCommands = true;
   }
 
-  /**
-   * Returns the probe for the server's identity that is due ahead of {@code command}, if any. Must
-   * precede {@link #beginCommand}.
-   */
-  public synchronized @Nullable Probe createIdentityProbe(RedisCommand command) {
-    long second = System.currentTimeMillis() / 1000;
+  /** Returns null if no probes may be sent now. */
+  private @Nullable ProbeRoute findRoute() {
     Backend backend = AgentRuntime.getBackend();
-    if (second == identityProbeSecond
-        || endpoint == null
-        || queuedCommands != null
-        || !probesSafe
-        || backend.isReplay()
-        || !backend.isEnabled()
-        || !(command.name().equals("MULTI") || CommandTable.isInterpreted(command.name()))) {
+    if (endpoint == null || backend.isReplay() || !backend.isEnabled()) {
       return null;
     }
     if (sendsKeylessCommands) {
       endpoint.getServer().allowKeylessCommands();
     }
-    identityProbeSecond = pooled ? 0 : second;
-    return endpoint.getServer().createProbe(second);
-  }
-
-  /** Notes that this session stands for several connections, whose replies arrive in any order. */
-  public synchronized void markPooled() {
-    pooled = true;
+    if (route == null) {
+      route =
+          new ProbeRoute(
+              new ProbeRoute.Login(endpoint.getAddress(), database, credentials), connector);
+    }
+    return route;
   }
 
   /** Whether a cluster node refused a command, which the client then sends to another node. */
@@ -104,11 +124,11 @@ public final class RedisSession {
     ScriptCache.addScript(command);
     RedisRequest request;
     RedisEndpoint target;
-    boolean mayProbe;
+    ProbeRoute probeRoute;
     synchronized (this) {
       request = applyCommand(command);
       target = endpoint;
-      mayProbe = probesSafe;
+      probeRoute = findRoute();
     }
     if (request == null) {
       return null;
@@ -116,10 +136,13 @@ public final class RedisSession {
       AgentRuntime.getBackend().countUnwatched("redis", "connection without a TCP address");
       return null;
     }
+    if (probeRoute != null) {
+      target.getServer().refreshName(probeRoute);
+    }
     RedisPoll poll = request.transaction() ? null : RedisPoll.parseCommand(command);
     return poll != null && PollCall.isConsumerPoll(poll)
         ? new PollCall(target, poll)
-        : CommandCall.begin(target, request, mayProbe, site);
+        : CommandCall.begin(target, request, probeRoute, site);
   }
 
   /** Returns the request that {@code command} makes the server execute, if any. */
@@ -131,10 +154,7 @@ public final class RedisSession {
       case "MULTI" -> queuedCommands = queued == null ? new QueuedOperations<>() : queued;
       case "WATCH" -> watchKeys(command.arguments());
       case "UNWATCH" -> unwatchKeys();
-      // These apply to the next command, which must not be a probe.
-      case "ASKING" -> probesSafe = false;
-      case "CLIENT" ->
-          probesSafe &= !command.isKeyword(0, "REPLY") && !command.isKeyword(0, "TRACKING");
+      case "AUTH", "HELLO" -> observeLogin(command);
       case "EXEC", "DISCARD", "RESET" -> {
         RedisRequest transaction =
             queued != null && name.equals("EXEC") ? takeTransaction(queued) : null;
@@ -158,7 +178,6 @@ public final class RedisSession {
         AgentRuntime.getBackend().countUnwatched("redis", "command " + name);
       }
       if (isSubscription(command)) {
-        probesSafe = false;
         return null;
       }
     }

@@ -32,6 +32,9 @@ final class ServerIdentity {
   private volatile String name;
   private volatile long nextProbeSecond;
   private volatile boolean acceptsKeylessCommands;
+  private volatile @Nullable SentProbe latestProbe;
+
+  private record SentProbe(ProbeConnection connection, Probe probe) {}
 
   private ServerIdentity(String address) {
     this.address = address;
@@ -57,14 +60,52 @@ final class ServerIdentity {
     }
   }
 
-  /** Returns null if a probe of the wall-clock {@code second} has been answered. */
-  @Nullable Probe createProbe(long second) {
-    return second < nextProbeSecond
-        ? null
-        : new Probe(acceptsKeylessCommands ? INFO : SCRIPT, reply -> applyReply(reply, second));
+  /** Probes through {@code route}, unless a probe of this wall-clock second has been answered. */
+  void refreshName(ProbeRoute route) {
+    long second = System.currentTimeMillis() / 1000;
+    if (second >= nextProbeSecond) {
+      submitProbe(route, second);
+      awaitProbe();
+    }
   }
 
-  private void applyReply(RedisValue reply, long second) {
+  boolean isProbing() {
+    SentProbe sent = latestProbe;
+    return sent != null && !sent.probe.isDone();
+  }
+
+  /** Waits for the unanswered probe, if any, as far as its connection allows. */
+  void awaitProbe() {
+    SentProbe sent = latestProbe;
+    if (sent != null) {
+      sent.connection.awaitProbe(sent.probe);
+    }
+  }
+
+  private synchronized void submitProbe(ProbeRoute route, long second) {
+    if (isProbing() || second < nextProbeSecond) {
+      return;
+    }
+    ProbeConnection connection = ProbeConnection.getOrOpen(route);
+    if (connection == null) {
+      applyReply(null, second);
+      return;
+    }
+    Probe probe =
+        new Probe(acceptsKeylessCommands ? INFO : SCRIPT, reply -> applyReply(reply, second));
+    connection.submitProbe(probe);
+    latestProbe = new SentProbe(connection, probe);
+  }
+
+  private void applyReply(@Nullable RedisValue reply, long second) {
+    if (reply == null) {
+      nextProbeSecond = second + 1;
+      if (name.equals(address)) {
+        AgentRuntime.getBackend()
+            .countUnwatched("redis", "identity of " + address + ", which the agent cannot reach");
+      }
+      return;
+    }
     Matcher id =
         REPLICATION_ID.matcher(reply instanceof RedisValue.Text text ? text.value().toUtf8() : "");
     if (id.find()) {
@@ -83,6 +124,8 @@ final class ServerIdentity {
       AgentRuntime.getBackend()
           .countUnwatched(
               "redis", "identity of " + address + ", which does not answer INFO replication");
+    } else {
+      nextProbeSecond = second + 1;
     }
   }
 }

@@ -72,17 +72,11 @@ final class Execution {
       session = getSession(server);
       if (RedisPoll.parseCommand(command) != null) {
         // The calling thread decides whether this is a consumer's poll.
-        return PendingCall.register(
-            session.createIdentityProbe(command),
-            session.beginCommand(command),
-            List.<Object[]>of(parameters));
+        return PendingCall.register(session.beginCommand(command), List.<Object[]>of(parameters));
       }
       issuer = Issuer.findCurrent(!CommandTable.isControlCommand(command.name()));
     }
-    return PendingCall.register(
-        session.createIdentityProbe(command),
-        beginCall(session, command),
-        List.<Object[]>of(parameters));
+    return PendingCall.register(beginCall(session, command), List.<Object[]>of(parameters));
   }
 
   /** Begins a batch as one step, since Redisson cannot send a part of it. */
@@ -111,7 +105,6 @@ final class Execution {
     issuer = transaction.issuer;
     commands.forEach(transaction.session::beginCommand);
     return PendingCall.register(
-        getSession(server).createIdentityProbe(MULTI),
         beginCall(transaction.session, EXEC),
         execKey == null ? replyKeys : List.<Object[]>of(execKey));
   }
@@ -121,7 +114,7 @@ final class Execution {
   }
 
   private static Transaction openTransaction(RedisClient server) {
-    RedisSession session = createSession(server);
+    RedisSession session = getSession(server).copyLogin();
     session.beginCommand(MULTI);
     return new Transaction(session, Issuer.findCurrent(true));
   }
@@ -134,7 +127,7 @@ final class Execution {
     RedisSession session = new RedisSession();
     session.selectDatabase(server.getConfig().getDatabase());
     session.setAddress(server.getAddr());
-    session.markPooled();
+
     return session;
   }
 }

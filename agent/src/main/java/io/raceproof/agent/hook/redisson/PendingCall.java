@@ -4,11 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.agent.hook.redis.Probe;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSizes;
 import io.raceproof.agent.util.WeakIdentityMap;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
@@ -19,70 +17,44 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
-import org.redisson.client.RedisConnection;
 import org.redisson.client.RedisTimeoutException;
-import org.redisson.client.codec.ByteArrayCodec;
-import org.redisson.client.protocol.RedisCommands;
 
 /**
  * Collects the replies of one call and ends it exactly once. A command is identified by its
  * parameter array, the only object that all its attempts share with the decoder. Thread-safe.
  */
 final class PendingCall {
-  private static final WeakIdentityMap<Object[], Probe> PROBES = new WeakIdentityMap<>();
+
   private static final WeakIdentityMap<Object[], ReplySlot> SLOTS = new WeakIdentityMap<>();
 
   private final RedisCall call;
-  private final @Nullable Probe identityProbe;
+
   private final @Nullable RedisValue[] replies;
   private boolean ended;
 
   private record ReplySlot(PendingCall pending, int index) {}
 
-  private PendingCall(RedisCall call, @Nullable Probe identityProbe, int replyCount) {
-    this.identityProbe = identityProbe;
+  private PendingCall(RedisCall call, int replyCount) {
     this.call = call;
     replies = new RedisValue[replyCount];
   }
 
   /** The replies to several {@code replyKeys} form an array, like that of a transaction. */
-  static @Nullable PendingCall register(
-      @Nullable Probe identityProbe, @Nullable RedisCall call, List<Object[]> replyKeys) {
+  static @Nullable PendingCall register(@Nullable RedisCall call, List<Object[]> replyKeys) {
     if (call == null) {
       return null;
     }
-    PendingCall pending = new PendingCall(call, identityProbe, replyKeys.size());
+    PendingCall pending = new PendingCall(call, replyKeys.size());
     for (int index = 0; index < replyKeys.size(); index++) {
       SLOTS.put(replyKeys.get(index), new ReplySlot(pending, index));
     }
     return pending;
   }
 
-  /** Sends the probes, if any, of the command with {@code parameters} ahead of it. */
-  static void sendProbe(RedisConnection connection, Object[] parameters) {
-    ReplySlot slot = SLOTS.get(parameters);
-    if (slot != null && slot.index == 0) {
-      sendProbe(connection, slot.pending.identityProbe);
-      sendProbe(connection, slot.pending.call.getProbe());
-    }
-  }
-
-  private static void sendProbe(RedisConnection connection, @Nullable Probe probe) {
-    if (probe != null) {
-      Object[] parameters = probe.command().arguments().stream().map(Bytes::unwrap).toArray();
-      PROBES.put(parameters, probe);
-      var type =
-          new org.redisson.client.protocol.RedisCommand<>(
-              RedisCommands.EVAL_LIST, probe.command().name());
-      var unused = connection.async(ByteArrayCodec.INSTANCE, type, parameters);
-    }
-  }
-
   /** Reads the reply at the reader index of {@code input}, without consuming it. */
   static void readReply(Object[] parameters, ByteBuf input) {
     ReplySlot slot = SLOTS.get(parameters);
-    Probe probe = slot == null ? PROBES.get(parameters) : null;
-    if (slot == null && probe == null) {
+    if (slot == null) {
       return;
     }
     // A ReplayingDecoder's buffer reports unlimited readable bytes.
@@ -92,19 +64,15 @@ final class PendingCall {
     try {
       reply = Resp.readValue(new ByteBufInputStream(received));
     } catch (IOException incomplete) {
-      if (length == RedisSizes.MAX_BYTES && slot != null) {
+      if (length == RedisSizes.MAX_BYTES) {
         SLOTS.remove(parameters);
         slot.pending.endOversized();
       }
       return; // The decoder starts again when more bytes arrive.
     }
-    if (slot != null) {
-      slot.pending.addReply(slot.index, reply);
-      if (!(reply instanceof RedisValue.ErrorReply) && slot.pending.replies.length == 1) {
-        SLOTS.remove(parameters);
-      }
-    } else if (probe != null) {
-      probe.onReply().accept(reply);
+    slot.pending.addReply(slot.index, reply);
+    if (!(reply instanceof RedisValue.ErrorReply) && slot.pending.replies.length == 1) {
+      SLOTS.remove(parameters);
     }
   }
 

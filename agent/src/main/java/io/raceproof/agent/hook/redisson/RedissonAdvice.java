@@ -1,8 +1,11 @@
 package io.raceproof.agent.hook.redisson;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.Issuer;
+import io.raceproof.agent.hook.redis.ProbeConnector;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.Reflection;
 import io.raceproof.agent.weave.Advice.After;
@@ -14,12 +17,12 @@ import io.raceproof.agent.weave.Advice.State;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.redisson.client.RedisClient;
 import org.redisson.client.RedisConnection;
 import org.redisson.client.protocol.CommandData;
-import org.redisson.client.protocol.CommandsData;
 import org.redisson.client.protocol.RedisCommand;
 import org.redisson.command.RedisExecutor;
 import org.redisson.connection.ConnectionManager;
@@ -97,14 +100,26 @@ final class RedissonAdvice {
     }
   }
 
-  @Before(type = CONNECTION, method = "send(Lorg/redisson/client/protocol/CommandData;)")
-  static void sendProbe(@This RedisConnection connection, @Argument(0) CommandData<?, ?> command) {
-    PendingCall.sendProbe(connection, command.getParams());
+  @After(type = CONNECTION, method = "updateChannel(")
+  static void setConnector(
+      @This RedisConnection connection, @Argument(0) @Nullable Channel channel) {
+    if (channel != null && connection.getRedisClient() != null) {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      Execution.getSession(connection.getRedisClient())
+          .setConnector(
+              tls == null ? ProbeConnector.PLAINTEXT : ProbeConnector.forEngine(tls.engine()));
+    }
   }
 
-  @Before(type = CONNECTION, method = "send(Lorg/redisson/client/protocol/CommandsData;)")
-  static void sendBatchProbe(@This RedisConnection connection, @Argument(0) CommandsData batch) {
-    batch.getCommands().forEach(command -> sendProbe(connection, command));
+  @Before(type = CONNECTION, method = "send(Lorg/redisson/client/protocol/CommandData;)")
+  static void observeSend(@This RedisConnection connection, @Argument(0) CommandData<?, ?> data) {
+    String name = data.getCommand().getName();
+    if (name.equals("AUTH") || name.equals("HELLO")) {
+      Execution.getSession(connection.getRedisClient())
+          .observeLogin(
+              Objects.requireNonNull(
+                  CommandConverter.convertCommand(data.getCommand(), data.getParams())));
+    }
   }
 
   @Before(

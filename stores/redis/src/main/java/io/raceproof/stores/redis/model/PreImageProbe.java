@@ -10,12 +10,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read-only script that the agent pipelines ahead of a command whose reply hides its keys'
- * values.
+ * A read-only script that the agent runs before a command whose reply hides its keys' values.
  *
  * <p>For each key it returns {@code [key, type, ttl, size, whole, content]}. A collection of more
  * than 128 elements yields only its size and the fields that the command's arguments name. A key's
- * content is left out if it exceeds 16 KiB.
+ * content is left out if it exceeds 16 KiB. The script never reads a collection that takes over 64
+ * KiB of memory, or a field of over 16 KiB, since that would stall the server.
  */
 public final class PreImageProbe {
   private static final int MAX_KEY_COUNT = 16;
@@ -54,11 +54,20 @@ public final class PreImageProbe {
         local kind = redis.call('TYPE', key).ok
         local size = sizes[kind] and redis.call(sizes[kind], key) or 0
         local read, whole, content, length = reads[kind], 0, {}, 0
-        if read and size <= (kind == 'string' and 16384 or 128) then
+        local small = read and size <= (kind == 'string' and 16384 or 128)
+        if small and kind ~= 'string' then
+          local bytes = redis.pcall('MEMORY', 'USAGE', key, 'SAMPLES', 0)
+          small = type(bytes) == 'number' and bytes <= 65536
+        end
+        if small then
           whole, content = 1, redis.call(read[1], key, unpack(read, 2))
           if kind == 'string' then content = {content} end
         elseif lookups[kind] then
           for j, field in ipairs(ARGV) do
+            if kind == 'hash' and redis.call('HSTRLEN', key, field) > 16384 then
+              content = {}
+              break
+            end
             content[2*j-1], content[2*j] = field, redis.call(lookups[kind], key, field)
           end
         end
