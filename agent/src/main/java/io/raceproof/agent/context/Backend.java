@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,17 @@ public interface Backend extends UnwatchedCounter {
 
   /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
   default void shutDown() {}
+
+  /** Never returns once {@link #shutDown} has begun, since the JVM would have halted by then. */
+  default void blockIfExiting() {}
+
+  /** Ends a connection of the service. It must not reference that connection. */
+  interface Closer<T> {
+    void closeConnection(T connection) throws IOException;
+  }
+
+  /** Makes {@link #shutDown} close a {@code connection} on which a server hands out messages. */
+  default <T> void closeAtExit(T connection, Closer<T> closer) {}
 
   /** Notes that the calling thread has polled the in-process {@code queue} and found it empty. */
   default void addQueuePoller(Object queue) {}

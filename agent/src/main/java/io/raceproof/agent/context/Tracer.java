@@ -30,6 +30,7 @@ public final class Tracer {
    * on the stack, and otherwise returns null. It also returns null while recording is off.
    */
   public static @Nullable Task getOrStartTask() {
+    AgentRuntime.getBackend().blockIfExiting();
     if (!AgentRuntime.getBackend().isEnabled()) {
       return null;
     }

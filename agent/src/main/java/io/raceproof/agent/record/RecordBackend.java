@@ -13,7 +13,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Record mode: hands events to the emitter, and never blocks. Thread-safe. */
@@ -23,7 +22,7 @@ public final class RecordBackend implements Backend {
   private final Emitter emitter;
   private final EventBuffer buffer;
   private final RecordingSwitch recording;
-  private volatile boolean exiting;
+  private final ExitBarrier exit = new ExitBarrier();
 
   private RecordBackend(Origin origin, Emitter emitter) {
     this.origin = origin;
@@ -74,17 +73,30 @@ public final class RecordBackend implements Backend {
   public Runnable beginAccess(Supplier<long[]> keyHashes) {
     EventBuffer.PendingCommand command = buffer.beginCommand(keyHashes);
     // In this order, a command that passes is pending or emitted at the last seal.
-    if (exiting) {
+    if (exit.isExiting()) {
       command.end();
-      awaitExit();
+      exit.blockIfExiting();
     }
     return command::end;
   }
 
   @Override
   public void shutDown() {
-    exiting = true;
-    emitter.close();
+    try {
+      exit.beginExit();
+    } finally {
+      emitter.close();
+    }
+  }
+
+  @Override
+  public void blockIfExiting() {
+    exit.blockIfExiting();
+  }
+
+  @Override
+  public <T> void closeAtExit(T connection, Closer<T> closer) {
+    exit.addConnection(connection, closer);
   }
 
   @Override
@@ -127,13 +139,5 @@ public final class RecordBackend implements Backend {
   @Override
   public void countUnwatched(String library, String description) {
     buffer.countUnwatched(library, description);
-  }
-
-  /**
-   * Only the wait for the last acknowledgement keeps the JVM alive now. Without the agent it would
-   * have halted, so a command that no batch can hold any more must not execute.
-   */
-  private static void awaitExit() {
-    new Semaphore(0).acquireUninterruptibly();
   }
 }

@@ -152,6 +152,15 @@ public final class InstrumentedJvm implements AutoCloseable {
     return getEvents();
   }
 
+  /** Sends SIGTERM, and keeps reading the output. */
+  public void requestExit() {
+    process.toHandle().destroy();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
   @Override
   public void close() throws IOException {
     process.destroyForcibly().onExit().join();

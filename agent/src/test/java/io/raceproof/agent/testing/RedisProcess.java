@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A real Redis server on a free loopback port, which requires a password. */
 public final class RedisProcess implements AutoCloseable {
@@ -16,10 +18,11 @@ public final class RedisProcess implements AutoCloseable {
   private final int port = LoopbackPorts.findFreePort();
   private final Process process;
 
-  public RedisProcess(Path directory) throws IOException {
+  public RedisProcess(Path directory, String... options) throws IOException {
     Path log = directory.resolve("log");
-    process =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 "sh",
                 "-c",
                 "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
@@ -29,7 +32,10 @@ public final class RedisProcess implements AutoCloseable {
                 "--port",
                 Integer.toString(port),
                 "--requirepass",
-                PASSWORD)
+                PASSWORD));
+    command.addAll(List.of(options));
+    process =
+        new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())

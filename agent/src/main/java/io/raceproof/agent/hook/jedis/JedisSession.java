@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jedis;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.ProbeConnector;
 import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
@@ -88,6 +89,9 @@ final class JedisSession {
   }
 
   void beginCommand(RedisCommand command) {
+    if (RedisSession.isBlockingPoll(command)) {
+      AgentRuntime.getBackend().closeAtExit(socket, Socket::close);
+    }
     RedisCall call = session.beginCommand(command);
     subscribed = call == null && (subscribed || RedisSession.isSubscription(command));
     if (subscribed) {
@@ -112,6 +116,7 @@ final class JedisSession {
 
   void endRead(@Nullable Object reply, @Nullable Throwable failure) {
     if (failure != null && !(failure instanceof JedisDataException)) {
+      AgentRuntime.getBackend().blockIfExiting();
       failCommands(getCompletion(failure));
     } else {
       RedisCall call = takeAnsweredCall();

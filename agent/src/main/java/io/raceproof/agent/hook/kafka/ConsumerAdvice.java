@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.kafka;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -52,6 +53,8 @@ final class ConsumerAdvice {
       method = {POLL, LEGACY_POLL},
       skipBody = true)
   static @Nullable ConsumerRecords<?, ?> beginPoll(@This Object consumer) {
+    // A poll commits the offsets of records whose handlers the exit has blocked.
+    AgentRuntime.getBackend().blockIfExiting();
     ConsumerState state = ConsumerState.getState(consumer);
     state.beginPoll();
     SandboxConsumer sandboxed = SandboxConsumer.findConsumer(consumer);

@@ -12,6 +12,7 @@ import io.raceproof.agent.hook.redis.RedisCall;
 import io.raceproof.agent.hook.redis.RedisSession;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.stores.redis.model.RedisValue;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Objects;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class CommandWriter {
   private static final WeakIdentityMap<Object, RedisSession> SESSIONS = new WeakIdentityMap<>();
 
+  private static final WeakIdentityMap<Object, WeakReference<Channel>> CHANNELS =
+      new WeakIdentityMap<>();
+
   private CommandWriter() {}
 
   static RedisSession getSession(Object endpoint) {
@@ -29,6 +33,9 @@ final class CommandWriter {
   }
 
   static void setChannel(Object endpoint, Channel channel) {
+    // Lettuce repeats its unanswered commands on each new channel.
+    AgentRuntime.getBackend().blockIfExiting();
+    CHANNELS.put(endpoint, new WeakReference<>(channel));
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     RedisSession session = getSession(endpoint);
     session.setConnector(
@@ -64,7 +71,8 @@ final class CommandWriter {
     boolean replay = AgentRuntime.getBackend().isReplay();
     for (RedisCommand<Object, Object, ?> command : commands) {
       // Lettuce writes a command again after a failed write.
-      RedisCall call = PendingReplies.isPending(command) ? null : beginCall(session, command);
+      RedisCall call =
+          PendingReplies.isPending(command) ? null : beginCall(endpoint, session, command);
       CompletableFuture<Void> gate = CompletableFuture.allOf();
       if (call != null) {
         PendingReplies.expectReply(
@@ -82,7 +90,7 @@ final class CommandWriter {
   }
 
   private static @Nullable RedisCall beginCall(
-      RedisSession session, RedisCommand<?, ?, ?> command) {
+      Object endpoint, RedisSession session, RedisCommand<?, ?, ?> command) {
     var converted = LettuceCommands.convertCommand(command);
     if (converted == null) {
       session.skipOversizedCommand();
@@ -92,10 +100,22 @@ final class CommandWriter {
       session.allowKeylessCommands();
     }
 
+    if (RedisSession.isBlockingPoll(converted)) {
+      AgentRuntime.getBackend().closeAtExit(endpoint, CommandWriter::closeChannel);
+    }
     Issuer issuer = RoutingAdvice.takeIssuer(command);
     return issuer == null
         ? session.beginCommand(converted)
         : issuer.beginCommand(session, converted);
+  }
+
+  /** Bypasses the channel's event loop, which the exit may have blocked. */
+  private static void closeChannel(Object endpoint) {
+    WeakReference<Channel> reference = CHANNELS.get(endpoint);
+    Channel channel = reference == null ? null : reference.get();
+    if (channel != null) {
+      channel.unsafe().closeForcibly();
+    }
   }
 
   private static void completeCall(

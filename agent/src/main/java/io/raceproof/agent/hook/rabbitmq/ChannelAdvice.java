@@ -4,6 +4,7 @@ import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.Channel;
 import com.rabbitmq.client.Consumer;
 import com.rabbitmq.client.ExceptionHandler;
+import com.rabbitmq.client.impl.AMQConnection;
 import com.rabbitmq.client.impl.ForgivingExceptionHandler;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
@@ -55,11 +56,23 @@ final class ChannelAdvice {
 
   @Before(type = CHANNEL, method = CONSUME, replaceArgument = 6)
   static Consumer traceConsumer(
-      @This Object channel,
+      @This Channel channel,
       @Argument(0) String queue,
       @Argument(1) boolean autoAck,
       @Argument(6) Consumer consumer) {
+    if (channel.getConnection() instanceof AMQConnection connection) {
+      AgentRuntime.getBackend().closeAtExit(connection, open -> open.getFrameHandler().close());
+    }
     return new TracedConsumer(ChannelState.getState(channel), queue, autoAck, consumer);
+  }
+
+  /** Hides the agent's own close of a connection from the application, and from recovery. */
+  @Before(
+      type = "com.rabbitmq.client.impl.AMQConnection",
+      method = {"handleFailure", "handleIoError", "doFinalShutdown"},
+      optional = true)
+  static void blockIfExiting() {
+    AgentRuntime.getBackend().blockIfExiting();
   }
 
   @After(type = CHANNEL, method = CONSUME)
@@ -118,6 +131,7 @@ final class ChannelAdvice {
       type = CHANNEL,
       method = {"basicGet", "basicRecover(Z)"})
   static void countUnwatched(@MethodName String method) {
+    blockIfExiting();
     AgentRuntime.getBackend().countUnwatched("rabbitmq", method);
   }
 

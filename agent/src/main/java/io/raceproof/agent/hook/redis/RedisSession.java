@@ -121,6 +121,7 @@ public final class RedisSession {
 
   /** As {@link #beginCommand(RedisCommand)}, at a {@code site} of the current task if not null. */
   public @Nullable RedisCall beginCommand(RedisCommand command, @Nullable Site site) {
+    AgentRuntime.getBackend().blockIfExiting();
     ScriptCache.addScript(command);
     RedisRequest request;
     RedisEndpoint target;
@@ -251,6 +252,15 @@ public final class RedisSession {
             redaction.redactBytes(null, channel), redaction.redactBytes(null, message)));
     Task task = Tracer.getCurrentTask();
     return task == null || task.getTraceId() != ReplayEnvironment.DISCARDED_TRACE_ID;
+  }
+
+  /** Whether the server may keep {@code command} waiting, and hand it a message later. */
+  public static boolean isBlockingPoll(RedisCommand command) {
+    RedisPoll poll =
+        command.name().startsWith("B") || command.name().startsWith("XREAD")
+            ? RedisPoll.parseCommand(command)
+            : null;
+    return poll != null && poll.timeoutIndex() >= 0;
   }
 
   /** Whether replies stop matching commands one to one after {@code command}. */

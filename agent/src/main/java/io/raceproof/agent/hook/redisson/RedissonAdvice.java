@@ -113,6 +113,12 @@ final class RedissonAdvice {
 
   @Before(type = CONNECTION, method = "send(Lorg/redisson/client/protocol/CommandData;)")
   static void observeSend(@This RedisConnection connection, @Argument(0) CommandData<?, ?> data) {
+    AgentRuntime.getBackend().blockIfExiting();
+    if (data.isBlockingCommand()) {
+      // Bypasses the channel's event loop, which the exit may have blocked.
+      AgentRuntime.getBackend()
+          .closeAtExit(connection.getChannel(), channel -> channel.unsafe().closeForcibly());
+    }
     String name = data.getCommand().getName();
     if (name.equals("AUTH") || name.equals("HELLO")) {
       Execution.getSession(connection.getRedisClient())
