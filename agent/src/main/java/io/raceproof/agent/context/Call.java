@@ -41,7 +41,8 @@ public final class Call implements Joinable {
 
   /** Returns the value of the request's {@link CausalContext#HEADER_NAME} header. */
   public String formatContextHeader() {
-    return step.scope().createContext(step.label(), step.startMicros()).formatHeader();
+    return ContextHeaders.formatHeader(
+        step.scope().createContext(step.label(), step.startMicros()));
   }
 
   /** Tells the sandbox that the call is about to be sent. Only for replay mode. */

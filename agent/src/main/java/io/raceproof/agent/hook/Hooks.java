@@ -71,8 +71,15 @@ public final class Hooks {
           Hook.forBootstrap(
               "servlet", ROOT + "servlet", "org.apache.catalina.", "org.eclipse.jetty."),
           Hook.forLibrary(
-              "apache-httpclient-4", ROOT + "apachehttp4", "org.apache.http.impl.client."),
-          Hook.forLibrary("apache-httpclient-5", ROOT + "apachehttp5", "org.apache.hc.client5."),
+              "apache-httpclient-4",
+              ROOT + "apachehttp4",
+              "org.apache.http.impl.client.",
+              "org.apache.http.protocol.HttpRequestExecutor"),
+          Hook.forLibrary(
+              "apache-httpclient-5",
+              ROOT + "apachehttp5",
+              "org.apache.hc.client5.",
+              "org.apache.hc.core5.http.impl.io.HttpRequestExecutor"),
           Hook.forLibrary("grpc", ROOT + "grpc", "io.grpc.internal.", "io.grpc.Deadline"),
           Hook.forBootstrap(
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),

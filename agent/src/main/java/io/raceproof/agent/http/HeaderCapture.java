@@ -49,6 +49,16 @@ public final class HeaderCapture {
     }
   }
 
+  /** Adds a header unless one of the same name, given as {@code lowerName}, is present. */
+  public void addIfAbsent(String lowerName, String value) {
+    for (int index = 0; index < fieldCount; index += 2) {
+      if (hasName(fields[index], lowerName)) {
+        return;
+      }
+    }
+    add(lowerName, value);
+  }
+
   /** Setting bit 5 lowers the case of a letter, and keeps a dash. */
   private static boolean hasName(String name, String lowerName) {
     if (name.length() != lowerName.length()) {

@@ -3,6 +3,7 @@ package io.raceproof.agent.http;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.ContentSource;
+import io.raceproof.agent.context.ContextHeaders;
 import io.raceproof.agent.context.Entry;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
@@ -98,10 +99,11 @@ public final class ServerExchange implements ContentSource {
 
   /**
    * Records the response's head just before it is sent, and adds the context through {@code
-   * setHeader} if the caller is instrumented. Only the first call has an effect.
+   * setHeader} if the caller is instrumented. A null value removes a header. Only the first call
+   * has an effect.
    */
   public synchronized void respond(
-      int statusCode, HeaderCapture headers, BiConsumer<String, String> setHeader) {
+      int statusCode, HeaderCapture headers, BiConsumer<String, @Nullable String> setHeader) {
     if (responseHeaders != null) {
       return;
     }
@@ -109,8 +111,13 @@ public final class ServerExchange implements ContentSource {
     responseHeaders = headers;
 
     CausalContext context = entry.respond();
+    // A gateway copies the headers of its upstream's response.
+    if (headers.getContext() != null) {
+      setHeader.accept(CausalContext.HEADER_NAME, null);
+      setHeader.accept(BODIES_HEADER_NAME, null);
+    }
     if (callerInstrumented) {
-      setHeader.accept(CausalContext.HEADER_NAME, context.formatHeader());
+      setHeader.accept(CausalContext.HEADER_NAME, ContextHeaders.formatHeader(context));
       if (!requestBody.isComplete()) {
         setHeader.accept(BODIES_HEADER_NAME, "caller");
       }

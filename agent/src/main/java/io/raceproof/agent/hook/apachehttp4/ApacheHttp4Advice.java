@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.apachehttp4;
 
 import io.raceproof.agent.context.Call;
 import io.raceproof.agent.hook.stream.EntityAdvice;
+import io.raceproof.agent.http.BlockingCall;
 import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.http.HeaderCapture;
@@ -28,21 +29,24 @@ import org.apache.http.HttpResponse;
 import org.apache.http.entity.HttpEntityWrapper;
 import org.jspecify.annotations.Nullable;
 
-/** Records the calls of Apache HttpClient 4.3 to 4.5. The request is restored after each call. */
+/** Records the calls of Apache HttpClient 4.3 to 4.5. It only reads the caller's request. */
 final class ApacheHttp4Advice {
   private static final String CLIENT = "org.apache.http.impl.client.InternalHttpClient";
   private static final String MINIMAL_CLIENT = "org.apache.http.impl.client.MinimalHttpClient";
+
+  private static final String EXECUTOR = "org.apache.http.protocol.HttpRequestExecutor";
+  private static final String EXECUTE = "execute";
 
   private ApacheHttp4Advice() {}
 
   @Before(
       type = {CLIENT, MINIMAL_CLIENT},
       method = "doExecute")
-  static @Nullable ClientExchange startCall(
+  static BlockingCall startCall(
       @Argument(0) @Nullable HttpHost host, @Argument(1) HttpRequest request) {
     Call call = host == null ? null : Call.begin();
     if (host == null || call == null) {
-      return null;
+      return BlockingCall.enterCall(null);
     }
     HttpEntity entity =
         request instanceof HttpEntityEnclosingRequest enclosing ? enclosing.getEntity() : null;
@@ -56,33 +60,56 @@ final class ApacheHttp4Advice {
       headers.add("content-encoding", entity.getContentEncoding().getValue());
     }
     URI url = URI.create(host.toURI() + "/").resolve(request.getRequestLine().getUri());
-    ClientExchange exchange =
-        new ClientExchange(
-            call, RequestHead.forCall(request.getRequestLine().getMethod(), url, headers));
-    request.setHeader(CausalContext.HEADER_NAME, call.formatContextHeader());
+    RequestHead head = RequestHead.forCall(request.getRequestLine().getMethod(), url, headers);
+    ClientExchange exchange = new ClientExchange(call, head);
     if (entity == null) {
       exchange.getRequestBody().markEnd();
-    } else {
-      ((HttpEntityEnclosingRequest) request).setEntity(new RequestEntity(entity, exchange));
     }
-    return exchange;
+    return BlockingCall.enterCall(new BlockingCall.Recording(call, exchange, headers));
+  }
+
+  /** The executor sends each attempt's own request, after the interceptors have run. */
+  @Before(type = EXECUTOR, method = EXECUTE)
+  static BlockingCall.@Nullable Recording traceAttempt(@Argument(0) HttpRequest request) {
+    BlockingCall.Recording recording = BlockingCall.findRecording();
+    if (recording == null || request.getRequestLine().getMethod().equals("CONNECT")) {
+      return null;
+    }
+    request.setHeader(CausalContext.HEADER_NAME, recording.call().formatContextHeader());
+    if (request instanceof HttpEntityEnclosingRequest enclosing && enclosing.getEntity() != null) {
+      Header encoding = request.getFirstHeader("content-encoding");
+      if (encoding != null) {
+        recording.headers().addIfAbsent("content-encoding", encoding.getValue());
+      }
+      enclosing.setEntity(new RequestEntity(enclosing.getEntity(), recording.exchange()));
+    }
+    return recording;
+  }
+
+  @After(type = EXECUTOR, method = EXECUTE)
+  static void restoreAttempt(
+      @State BlockingCall.@Nullable Recording recording,
+      @Argument(0) HttpRequest request,
+      @Thrown @Nullable Throwable failure) {
+    if (recording != null) {
+      request.removeHeaders(CausalContext.HEADER_NAME);
+      if (request instanceof HttpEntityEnclosingRequest enclosing
+          && enclosing.getEntity() instanceof RequestEntity entity) {
+        enclosing.setEntity(entity.getOriginal());
+      }
+    }
   }
 
   @After(
       type = {CLIENT, MINIMAL_CLIENT},
       method = "doExecute")
   static void endCall(
-      @State @Nullable ClientExchange exchange,
-      @Argument(1) HttpRequest request,
+      @State @Nullable BlockingCall blockingCall,
       @Return HttpResponse response,
       @Thrown @Nullable Throwable failure) {
+    ClientExchange exchange = blockingCall == null ? null : blockingCall.exitCall();
     if (exchange == null) {
       return;
-    }
-    request.removeHeaders(CausalContext.HEADER_NAME);
-    if (request instanceof HttpEntityEnclosingRequest enclosing
-        && enclosing.getEntity() instanceof RequestEntity entity) {
-      enclosing.setEntity(entity.getOriginal());
     }
     if (failure != null) {
       exchange.fail(failure);

@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.apachehttp5;
 
 import io.raceproof.agent.context.Call;
 import io.raceproof.agent.hook.stream.EntityAdvice;
+import io.raceproof.agent.http.BlockingCall;
 import io.raceproof.agent.http.CapturingOutputStream;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.http.HeaderCapture;
@@ -28,23 +29,28 @@ import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
 import org.jspecify.annotations.Nullable;
 
-/** Records the calls of Apache HttpClient 5's classic API. The request is restored afterwards. */
+/** Records the calls of Apache HttpClient 5's classic API. It only reads the caller's request. */
 final class ApacheHttp5Advice {
   private static final String CLIENT = "org.apache.hc.client5.http.impl.classic.InternalHttpClient";
   private static final String MINIMAL_CLIENT =
       "org.apache.hc.client5.http.impl.classic.MinimalHttpClient";
+
+  private static final String EXECUTOR = "org.apache.hc.core5.http.impl.io.HttpRequestExecutor";
+  private static final String EXECUTE =
+      "execute(Lorg/apache/hc/core5/http/ClassicHttpRequest;"
+          + "Lorg/apache/hc/core5/http/io/HttpClientConnection;Lorg/apache/hc/core5/http/io/";
 
   private ApacheHttp5Advice() {}
 
   @Before(
       type = {CLIENT, MINIMAL_CLIENT},
       method = "doExecute")
-  static @Nullable ClientExchange startCall(
+  static BlockingCall startCall(
       @Argument(0) @Nullable HttpHost host, @Argument(1) ClassicHttpRequest request)
       throws URISyntaxException {
     Call call = Call.begin();
     if (call == null) {
-      return null;
+      return BlockingCall.enterCall(null);
     }
     HttpEntity entity = request.getEntity();
     HeaderCapture headers = captureHeaders(request);
@@ -58,31 +64,55 @@ final class ApacheHttp5Advice {
     }
     URI url =
         host == null ? request.getUri() : URI.create(host.toURI() + "/").resolve(request.getUri());
-    ClientExchange exchange =
-        new ClientExchange(call, RequestHead.forCall(request.getMethod(), url, headers));
-    request.setHeader(CausalContext.HEADER_NAME, call.formatContextHeader());
+    RequestHead head = RequestHead.forCall(request.getMethod(), url, headers);
+    ClientExchange exchange = new ClientExchange(call, head);
     if (entity == null) {
       exchange.getRequestBody().markEnd();
-    } else {
-      request.setEntity(new RequestEntity(entity, exchange));
     }
-    return exchange;
+    return BlockingCall.enterCall(new BlockingCall.Recording(call, exchange, headers));
+  }
+
+  /** The executor sends each attempt's own request, after the interceptors have run. */
+  @Before(type = EXECUTOR, method = EXECUTE)
+  static BlockingCall.@Nullable Recording traceAttempt(@Argument(0) ClassicHttpRequest request) {
+    BlockingCall.Recording recording = BlockingCall.findRecording();
+    if (recording == null || request.getMethod().equals("CONNECT")) {
+      return null;
+    }
+    request.setHeader(CausalContext.HEADER_NAME, recording.call().formatContextHeader());
+    if (request.getEntity() != null) {
+      Header encoding = request.getFirstHeader("content-encoding");
+      if (encoding != null) {
+        recording.headers().addIfAbsent("content-encoding", encoding.getValue());
+      }
+      request.setEntity(new RequestEntity(request.getEntity(), recording.exchange()));
+    }
+    return recording;
+  }
+
+  @After(type = EXECUTOR, method = EXECUTE)
+  static void restoreAttempt(
+      @State BlockingCall.@Nullable Recording recording,
+      @Argument(0) ClassicHttpRequest request,
+      @Thrown @Nullable Throwable failure) {
+    if (recording != null) {
+      request.removeHeaders(CausalContext.HEADER_NAME);
+      if (request.getEntity() instanceof RequestEntity entity) {
+        request.setEntity(entity.original);
+      }
+    }
   }
 
   @After(
       type = {CLIENT, MINIMAL_CLIENT},
       method = "doExecute")
   static void endCall(
-      @State @Nullable ClientExchange exchange,
-      @Argument(1) ClassicHttpRequest request,
+      @State @Nullable BlockingCall blockingCall,
       @Return ClassicHttpResponse response,
       @Thrown @Nullable Throwable failure) {
+    ClientExchange exchange = blockingCall == null ? null : blockingCall.exitCall();
     if (exchange == null) {
       return;
-    }
-    request.removeHeaders(CausalContext.HEADER_NAME);
-    if (request.getEntity() instanceof RequestEntity entity) {
-      request.setEntity(entity.original);
     }
     if (failure != null) {
       exchange.fail(failure);

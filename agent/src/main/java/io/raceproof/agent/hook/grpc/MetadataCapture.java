@@ -11,6 +11,7 @@ import io.raceproof.protocol.clock.CausalContext;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Converts metadata and statuses to the headers of {@link GrpcMapping}. */
 final class MetadataCapture {
@@ -21,10 +22,12 @@ final class MetadataCapture {
   }
 
   /** Replaces any value that the application has copied from another call. */
-  static void setHeader(Metadata metadata, String name, String value) {
+  static void setHeader(Metadata metadata, String name, @Nullable String value) {
     Metadata.Key<String> key = createKey(name);
     metadata.discardAll(key);
-    metadata.put(key, value);
+    if (value != null) {
+      metadata.put(key, value);
+    }
   }
 
   static RequestHead describeRequest(

@@ -16,8 +16,6 @@ import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.State;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +88,16 @@ final class HttpServerAdvice {
     if (observed != null) {
       // A length of 0 selects chunked encoding, and -1 no body.
       observed.exchange.getResponseBody().expectLength(length == 0 ? -1 : Math.max(0, length));
-      observed.exchange.respond(status, HeaderCapture.of(headers), headers::set);
+      observed.exchange.respond(
+          status, HeaderCapture.of(headers), (name, value) -> setHeader(headers, name, value));
+    }
+  }
+
+  private static void setHeader(Headers headers, String name, @Nullable String value) {
+    if (value == null) {
+      headers.remove(name);
+    } else {
+      headers.set(name, value);
     }
   }
 
@@ -130,37 +137,17 @@ final class HttpServerAdvice {
     captureRange(response, new byte[] {(byte) value}, 0, 1, failure);
   }
 
-  @Before(type = RESPONSE, method = "close()")
-  static void closeResponse(@This OutputStream response) {
+  /** On closing, the server reads and discards the part of the request that the handler ignored. */
+  @After(type = RESPONSE, method = "close()")
+  static void closeResponse(@This @Nullable Object response, @Thrown @Nullable Throwable failure) {
     ObservedExchange observed = ObservedExchange.findByStream(response);
-    if (observed == null) {
-      return;
-    }
-    try {
-      if (!observed.exchange.getRequestBody().isComplete()) {
-        response.flush();
-        observed.drainRequest();
-      }
-    } catch (IOException expected) {
-      // The stream's own close() meets the same failure.
-    }
-    observed.finishExchange();
-  }
-
-  @Before(type = EXCHANGE, method = "close")
-  static @Nullable ObservedExchange captureUnreadBody(
-      @Field("uos_orig") @Nullable Object response, @Field("sentHeaders") boolean responded) {
-    ObservedExchange observed = ObservedExchange.findByStream(response);
-    if (observed != null && responded) {
-      observed.drainRequest();
-    }
-    return observed;
-  }
-
-  @After(type = EXCHANGE, method = "close")
-  static void finishExchange(@State @Nullable ObservedExchange observed) {
     if (observed != null) {
       observed.finishExchange();
     }
+  }
+
+  @After(type = EXCHANGE, method = "close")
+  static void finishExchange(@Field("uos_orig") @Nullable Object response) {
+    closeResponse(response, null);
   }
 }

@@ -1,9 +1,7 @@
 package io.raceproof.agent.hook.jdkserver;
 
-import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.agent.http.ServerExchange;
 import io.raceproof.agent.util.WeakIdentityMap;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.ref.WeakReference;
@@ -40,18 +38,6 @@ final class ObservedExchange {
 
   static @Nullable ObservedExchange findByStream(@Nullable Object stream) {
     return stream == null ? null : BY_STREAM.get(stream);
-  }
-
-  /** Reads the part of a small body that the handler ignored and the server is about to discard. */
-  void drainRequest() {
-    InputStream body = request.get();
-    try {
-      if (body != null && !exchange.getRequestBody().isComplete()) {
-        var unused = body.readNBytes(BodyCapture.MAX_UNREAD_BYTES);
-      }
-    } catch (IOException expected) {
-      // The stream is closed or broken, so the body stays truncated.
-    }
   }
 
   void finishExchange() {

@@ -132,7 +132,7 @@ final class Jetty9Advice {
     return capture;
   }
 
-  private static void putField(Object fields, String name, String value) {
+  private static void putField(Object fields, String name, @Nullable String value) {
     try {
       fields.getClass().getMethod("put", String.class, String.class).invoke(fields, name, value);
     } catch (ReflectiveOperationException failure) {

@@ -22,7 +22,10 @@ import okhttp3.internal.http.RealResponseBody;
 import okio.Buffer;
 import okio.BufferedSink;
 import okio.BufferedSource;
+import okio.ForwardingSink;
+import okio.ForwardingSource;
 import okio.Okio;
+import okio.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /** Records each call that passes through an OkHttp client. Thread-safe. */
@@ -51,11 +54,18 @@ final class RecordingInterceptor implements Interceptor {
     if (exchange == null) {
       return chain.proceed(request);
     }
+    Response response;
     try {
-      return captureResponse(chain.proceed(request), exchange);
+      response = chain.proceed(request);
     } catch (IOException | RuntimeException failure) {
       exchange.fail(failure);
       throw failure;
+    }
+    try {
+      return captureResponse(response, exchange);
+    } catch (RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("okhttp", failure);
+      return response;
     }
   }
 
@@ -92,14 +102,28 @@ final class RecordingInterceptor implements Interceptor {
         || response.code() < 200) {
       return response;
     }
+    BufferedSource original = body.source();
     BufferedSource source =
-        Okio.buffer(Okio.source(exchange.captureResponseBody(body.byteStream())));
-    return response
-        .newBuilder()
-        .body(
-            new RealResponseBody(
-                Objects.toString(body.contentType(), null), body.contentLength(), source))
-        .build();
+        Okio.buffer(
+            new ForwardingSource(
+                Okio.source(exchange.captureResponseBody(original.inputStream()))) {
+              @Override
+              public Timeout timeout() {
+                return original.timeout();
+              }
+            });
+    return response.newBuilder().body(copyBody(body, source)).build();
+  }
+
+  /** Keeps the body's class, unless OkHttp's module does not export it. */
+  @SuppressWarnings("deprecation") // OkHttp 3 has no other order of parameters.
+  private static ResponseBody copyBody(ResponseBody body, BufferedSource source) {
+    return ResponseBody.class
+            .getModule()
+            .isExported("okhttp3.internal.http", RecordingInterceptor.class.getModule())
+        ? new RealResponseBody(
+            Objects.toString(body.contentType(), null), body.contentLength(), source)
+        : ResponseBody.create(body.contentType(), body.contentLength(), source);
   }
 
   private static HeaderCapture captureHeaders(Headers headers) {
@@ -144,7 +168,14 @@ final class RecordingInterceptor implements Interceptor {
       exchange.writeRequestBody(
           sink.outputStream(),
           output -> {
-            BufferedSink capturing = Okio.buffer(Okio.sink(output));
+            BufferedSink capturing =
+                Okio.buffer(
+                    new ForwardingSink(Okio.sink(output)) {
+                      @Override
+                      public Timeout timeout() {
+                        return sink.timeout();
+                      }
+                    });
             body.writeTo(capturing);
             if (capturing.isOpen()) {
               capturing.emit();

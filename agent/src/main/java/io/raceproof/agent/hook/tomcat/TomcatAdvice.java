@@ -22,6 +22,7 @@ import org.apache.coyote.AbstractProcessor;
 import org.apache.coyote.ActionCode;
 import org.apache.coyote.Request;
 import org.apache.coyote.Response;
+import org.apache.coyote.http11.Http11InputBuffer;
 import org.apache.tomcat.util.buf.MessageBytes;
 import org.apache.tomcat.util.http.MimeHeaders;
 import org.apache.tomcat.util.net.ApplicationBufferHandler;
@@ -123,7 +124,16 @@ final class TomcatAdvice {
       if (response.getContentType() != null) {
         headers.add("content-type", response.getContentType());
       }
-      exchange.respond(response.getStatus(), headers, response::setHeader);
+      exchange.respond(
+          response.getStatus(), headers, (name, value) -> setHeader(response, name, value));
+    }
+  }
+
+  private static void setHeader(Response response, String name, @Nullable String value) {
+    if (value == null) {
+      response.getMimeHeaders().removeHeader(name);
+    } else {
+      response.setHeader(name, value);
     }
   }
 
@@ -138,17 +148,19 @@ final class TomcatAdvice {
 
   /**
    * Reads the part of a small body that the servlet ignored and Tomcat is about to discard. Unless
-   * Tomcat itself would wait for the rest ({@code mayBlock}), it reads only what has arrived.
+   * Tomcat itself would wait for the rest ({@code mayBlock}), it reads only what has arrived. AJP
+   * and HTTP/2 ask the peer for more of a body, so with them it reads only what is buffered.
    */
   private static void captureUnreadBody(Request request, boolean mayBlock) {
     if (request.getNote(EXCHANGE_NOTE) instanceof ServerExchange exchange
         && !exchange.getRequestBody().isComplete()) {
+      boolean http1 = request.getInputBuffer() instanceof Http11InputBuffer;
       try {
         int count = 1;
         while (count > 0
             && request.getBytesRead() < BodyCapture.MAX_UNREAD_BYTES
             && !exchange.getRequestBody().isComplete()
-            && (mayBlock || hasAvailableBytes(request))) {
+            && ((mayBlock && http1) || hasAvailableBytes(request, http1))) {
           count = request.doRead(new BufferHolder());
         }
       } catch (IOException expected) {
@@ -158,8 +170,8 @@ final class TomcatAdvice {
   }
 
   /** A chunked body has none, because decoding a partial chunk header would block. */
-  private static boolean hasAvailableBytes(Request request) {
-    request.action(ActionCode.AVAILABLE, true);
+  private static boolean hasAvailableBytes(Request request, boolean readsSocket) {
+    request.action(ActionCode.AVAILABLE, readsSocket);
     return request.getAvailable() > 0 && request.getContentLengthLong() > 0;
   }
 

@@ -9,6 +9,7 @@ import io.raceproof.agent.http.StreamObservers;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
@@ -31,6 +32,9 @@ final class UrlConnectionAdvice {
   private static final class Progress {
     @Nullable ClientExchange exchange;
     @Nullable ResponseObserver observer;
+
+    /** The JDK calls {@code getInputStream} from inside itself for a redirect or a challenge. */
+    int inputDepth;
   }
 
   private UrlConnectionAdvice() {}
@@ -38,11 +42,15 @@ final class UrlConnectionAdvice {
   @Before(
       type = {CONNECTION, TLS_CONNECTION},
       method = {"connect()", "getOutputStream", "getInputStream"})
-  static void startCall(@This HttpURLConnection connection) {
-    if (CALLS.get(connection) != null) {
+  static void startCall(@This HttpURLConnection connection, @MethodName String methodName) {
+    Progress existing = CALLS.get(connection);
+    Progress progress = existing == null ? new Progress() : existing;
+    if (methodName.equals("getInputStream")) {
+      progress.inputDepth++;
+    }
+    if (existing != null) {
       return;
     }
-    Progress progress = new Progress();
     CALLS.put(connection, progress);
     Call call = Call.begin();
     if (call != null) {
@@ -85,7 +93,7 @@ final class UrlConnectionAdvice {
   static void receiveResponse(
       @This HttpURLConnection connection, @Thrown @Nullable Throwable failure) {
     Progress progress = CALLS.get(connection);
-    if (progress == null || progress.exchange == null) {
+    if (progress == null || --progress.inputDepth > 0 || progress.exchange == null) {
       return;
     }
     // The getters below call getInputStream again, which repeats its outcome without any I/O.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.example.redis.CodecApp;
-import com.example.redis.RedisApplication;
 import com.example.redis.ScriptAndQueueApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
 import io.raceproof.agent.testing.RedisProcess;
