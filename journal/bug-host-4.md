@@ -1,0 +1,10 @@
+# host-4: a consumer keeps popping during the exit wait
+
+- **Found by** the tester of the agent inside a service, a model.
+- **Shown by** SIGTERM while no collector answered. About 250 jobs were popped and never done, against 1 without the agent.
+- **Cause.** The wait blocked the handlers' commands, but not the polls that feed them.
+- **Fix.** `ExitBarrier` blocks every Redis command, Kafka poll, SQL statement and outgoing call. It closes the connections on which Redis or RabbitMQ would
+  still hand out a message, as the halt would.
+- **Rejected.** Blocking only new polls. Each `BLPOP` in flight would still take one job.
+- **Still open.** A poll through a library without a hook continues during the wait.
+- **Test.** `RedisSafetyIT.consumerTakesNoJobWhileTheExitWaitsForACollector`, for three clients. The Kafka and RabbitMQ paths have no test of the exit.
