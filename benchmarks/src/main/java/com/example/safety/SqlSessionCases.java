@@ -1,5 +1,8 @@
 package com.example.safety;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.sql.DriverManager;
 import static com.example.safety.JdbcCases.createCase;
 
 import java.io.ByteArrayInputStream;
@@ -17,10 +20,14 @@ import java.util.stream.IntStream;
 
 /** Session and cursor state that an additional query would change, and generated statements. */
 final class SqlSessionCases {
+  private static final int IDLE_THREAD_COUNT = 100;
+
   static final List<Case> ALL =
       List.of(
           createCase("mariadb-diagnostics", 1, "mariadb", SqlSessionCases::readDiagnostics),
           createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
+          createCase("mariadb-password-rotation", 1, "mariadb", SqlSessionCases::rotatePassword),
+          new Case("sql-idle-threads", 1, SqlSessionCases::readOnManyThreads),
           createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
           createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
           createCase("sql-cursor", 1_000_000, "postgresql", SqlSessionCases::readCursor),
@@ -41,6 +48,59 @@ final class SqlSessionCases {
       queryText(connection, "SELECT SQL_CALC_FOUND_ROWS id FROM " + table + " LIMIT 1");
       return inserted + " " + queryText(connection, "SELECT FOUND_ROWS()");
     }
+  }
+
+  /** The server blocks the account after three failed logins in a row. */
+  private static Object rotatePassword(Environment environment, Connection connection, int size)
+      throws SQLException, InterruptedException {
+    String user = "rotating_" + ProcessHandle.current().pid();
+    String url = connection.getMetaData().getURL().split("\\?", 2)[0];
+    url = url.substring(0, url.lastIndexOf('/') + 1) + user + "?sslMode=disable";
+    try (Statement administration = connection.createStatement()) {
+      administration.execute("SET GLOBAL max_password_errors = 3");
+      administration.execute("CREATE OR REPLACE DATABASE " + user);
+      administration.execute("CREATE OR REPLACE USER " + user + " IDENTIFIED BY 'first'");
+      administration.execute("GRANT ALL ON " + user + ".* TO " + user);
+      try (Connection pooled = DriverManager.getConnection(url, user, "first");
+          Statement statement = pooled.createStatement()) {
+        administration.execute("ALTER USER " + user + " IDENTIFIED BY 'second'");
+        statement.execute("CREATE TABLE counts (id INT)");
+        statement.execute("INSERT INTO counts VALUES (1)");
+        Thread.sleep(2000);
+      }
+    }
+    try (Connection renewed = DriverManager.getConnection(url, user, "second")) {
+      return queryText(renewed, "SELECT COUNT(*) FROM counts");
+    }
+  }
+
+  /** Each thread of a pool reads ten pages of identifiers, and then stays idle. */
+  private static Object readOnManyThreads(Environment environment, int size) throws Exception {
+    ExecutorService pool = Executors.newFixedThreadPool(IDLE_THREAD_COUNT);
+    try (Connection connection = environment.connectDatabase("postgresql");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMPORARY TABLE items AS SELECT g AS id, 'sku-' || g AS sku"
+              + " FROM generate_series(1, 500) g");
+      int characterCount = 0;
+      for (int index = 0; index < IDLE_THREAD_COUNT; index++) {
+        characterCount += pool.submit(() -> readPages(connection)).get();
+      }
+      environment.measureHeap();
+      return characterCount;
+    } finally {
+      pool.shutdown();
+    }
+  }
+
+  private static int readPages(Connection connection) throws SQLException, InterruptedException {
+    int characterCount = 0;
+    for (int page = 0; page < 10; page++) {
+      characterCount += queryText(connection, "SELECT id, sku FROM items").length();
+    }
+    // Lets the agent classify the pages, instead of dropping them from a full buffer.
+    Thread.sleep(20);
+    return characterCount;
   }
 
   private static Object recoverAtSavepoint(Environment environment, Connection connection, int size)

@@ -80,9 +80,8 @@ final class DriverAdvice {
       SqlCommand.countUnwatched("connection with an unsupported URL form");
       return;
     }
-    Properties copy = properties == null ? new Properties() : (Properties) properties.clone();
     Callable<Connection> connector =
-        AgentRuntime.getBackend().isReplay() ? null : () -> driver.connect(text, copy);
+        AgentRuntime.getBackend().isReplay() ? null : new CatalogLogin(driver, text, properties);
     InterceptionAdvice.addHandler(
         connection, new ConnectionHandler(new Session(connection, url, connector)));
   }

@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.util.WeakIdentityMap;
+import java.lang.ref.WeakReference;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
@@ -36,7 +38,13 @@ import org.jspecify.annotations.Nullable;
 final class SqlCommand {
   private static final SqlResult EXPECTED_RESULT = SqlResult.ofUpdateCount(SqlResult.UNKNOWN_COUNT);
   private static final int MAX_DESCRIPTION_LENGTH = 120;
-  private static final ThreadLocal<@Nullable TraceClassifiers> CLASSIFIERS = new ThreadLocal<>();
+  /** Weak, so that an idle thread retains nothing of its last trace. */
+  private static final ThreadLocal<WeakReference<TraceClassifiers>> CLASSIFIERS =
+      ThreadLocal.withInitial(() -> new WeakReference<>(null));
+
+  /** Keeps classifiers alive for as long as a task that has used them. */
+  private static final WeakIdentityMap<Task, TraceClassifiers> TASK_CLASSIFIERS =
+      new WeakIdentityMap<>();
 
   /** A function whose value an intervening statement would change. */
   private static final Pattern PREVIOUS_RESULT = Pattern.compile("(?i)(found_rows|row_count) ?\\(");
@@ -197,10 +205,13 @@ final class SqlCommand {
   }
 
   private SqlClassifier getClassifier(Task task) {
-    TraceClassifiers classifiers = CLASSIFIERS.get();
+    TraceClassifiers classifiers = CLASSIFIERS.get().get();
     if (classifiers == null || classifiers.traceId != task.getTraceId()) {
       classifiers = new TraceClassifiers(task.getTraceId(), new HashMap<>());
-      CLASSIFIERS.set(classifiers);
+      CLASSIFIERS.set(new WeakReference<>(classifiers));
+    }
+    if (TASK_CLASSIFIERS.get(task) != classifiers) {
+      TASK_CLASSIFIERS.put(task, classifiers);
     }
     return classifiers.byStore.computeIfAbsent(
         header.identity(), store -> new SqlClassifier(store.toString()));

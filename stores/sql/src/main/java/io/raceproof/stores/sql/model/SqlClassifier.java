@@ -90,7 +90,7 @@ public final class SqlClassifier {
         if (!reachedByJoin) {
           keys.add(SqlKeys.formatKey(scan.table(), predicate));
           addTerms(scan.table(), predicate, keys);
-          rememberRead(new Read(scan, predicate, rowKeys));
+          rememberRead(new Read(scan, predicate, new RowKeyFilter(rowKeys)));
         }
       }
       for (Condition alternative : scan.alternatives()) {
@@ -238,9 +238,8 @@ public final class SqlClassifier {
     return new Access(new Resource(store, key, ""), type, value, value);
   }
 
-  private record Read(TableScan scan, Map<String, SqlValue> predicate, Set<String> rowKeys) {
-    boolean isAffectedBy(StatementModel write, Map<String, SqlValue> row, Set<String> writtenKeys) {
-      if (!Collections.disjoint(rowKeys, writtenKeys)) {
+  private record Read(TableScan scan, Map<String, SqlValue> predicate, RowKeyFilter rowKeys) { boolean isAffectedBy(StatementModel write, Map<String, SqlValue> row, Set<String> writtenKeys) {
+      if (rowKeys.mayContainAny(writtenKeys)) {
         return true;
       }
       boolean contradicts =

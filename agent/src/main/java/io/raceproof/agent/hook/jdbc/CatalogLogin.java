@@ -1,0 +1,66 @@
+package io.raceproof.agent.hook.jdbc;
+
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.SQLException;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens connections with the URL and credentials of one of the service's. A server may lock an
+ * account after failed logins, so refused credentials are not sent again until the service itself
+ * has logged in with them. Thread-safe.
+ */
+final class CatalogLogin implements Callable<Connection> {
+  /** The class of SQLSTATEs for an invalid authorization. */
+  private static final String AUTHORIZATION_STATE = "28";
+
+  private static final int MAX_CAUSE_DEPTH = 8;
+
+  /** One entry for each rotation that a reader has met. */
+  private static final Set<Integer> REFUSED_HASHES = ConcurrentHashMap.newKeySet();
+
+  private final Driver driver;
+  private final String url;
+  private final Properties properties;
+  private final int hash;
+
+  /** The service has just connected with these arguments. */
+  CatalogLogin(Driver driver, String url, @Nullable Properties properties) {
+    this.driver = driver;
+    this.url = url;
+    this.properties = properties == null ? new Properties() : (Properties) properties.clone();
+    hash = 31 * url.hashCode() + this.properties.hashCode();
+    REFUSED_HASHES.remove(hash);
+  }
+
+  @Override
+  public Connection call() throws SQLException {
+    if (REFUSED_HASHES.contains(hash)) {
+      throw new SQLException("the server has refused these credentials", "28000");
+    }
+    try {
+      return driver.connect(url, (Properties) properties.clone());
+    } catch (SQLException failure) {
+      if (isRefusal(failure)) {
+        REFUSED_HASHES.add(hash);
+      }
+      throw failure;
+    }
+  }
+
+  private static boolean isRefusal(SQLException failure) {
+    Throwable cause = failure;
+    for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
+      if (cause instanceof SQLException error
+          && String.valueOf(error.getSQLState()).startsWith(AUTHORIZATION_STATE)) {
+        return true;
+      }
+      cause = cause.getCause();
+    }
+    return false;
+  }
+}
