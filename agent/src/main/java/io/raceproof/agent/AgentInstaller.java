@@ -7,6 +7,7 @@ import io.raceproof.agent.hook.Hooks;
 import io.raceproof.agent.record.RecordBackend;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.replay.ReplayBackend;
+import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.agent.weave.Weaver;
@@ -17,11 +18,17 @@ import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 
 /** Selects the backend and instruments the JVM. Runs on the main thread, before the service. */
 public final class AgentInstaller {
+  private static final String[] CALL_SITE_PACKAGES = {
+    "io/raceproof/agent/callsite/", "io/raceproof/agent/context/"
+  };
+
   private static boolean installed;
 
   private AgentInstaller() {}
@@ -36,6 +43,7 @@ public final class AgentInstaller {
     if (service == null) {
       throw new IllegalArgumentException("set -Draceproof.service or RACEPROOF_SERVICE");
     }
+    AgentSettings.checkSwitches();
     String instanceId = AgentSettings.getInstanceId();
     Origin origin =
         new Origin(
@@ -64,8 +72,23 @@ public final class AgentInstaller {
     }
     SiteCapture.openBacktraces(instrumentation);
     Weaver.install(instrumentation, agentJar, hooks, AgentRuntime.getBackend());
+    initializeClasses(agentJar);
     instrumentation.addTransformer(
         new CallSiteTransformer(AgentRuntime.getBackend(), AgentRuntime.getBackend().isReplay()));
+  }
+
+  /**
+   * Application code calls these classes outside any advice. One whose initializer met a full stack
+   * there would throw {@code NoClassDefFoundError} into every later call.
+   */
+  private static void initializeClasses(JarFile agentJar) throws ClassNotFoundException {
+    for (JarEntry entry : Collections.list(agentJar.entries())) {
+      String path = entry.getName();
+      if (path.endsWith(".class") && CodeOwner.hasPrefix(path, CALL_SITE_PACKAGES)) {
+        String name = path.substring(0, path.lastIndexOf('.')).replace('/', '.');
+        Class.forName(name, true, AgentInstaller.class.getClassLoader());
+      }
+    }
   }
 
   /** Avoids {@code SecureRandom}, which would fix the host's security providers too early. */

@@ -1,7 +1,8 @@
 package io.raceproof.agent;
 
+import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.io.StreamFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,20 +41,35 @@ public final class AgentSettings {
   }
 
   public static boolean arePreImagesEnabled() {
-    return !"false".equalsIgnoreCase(getOption("redis.preimages"));
+    return isEnabled("redis.preimages");
   }
 
   static boolean areCallPathsEnabled() {
-    return !"false".equalsIgnoreCase(getOption("call.paths"));
+    return isEnabled("call.paths");
   }
 
   static List<String> getRedactedFields() {
     return getList("redact.fields");
   }
 
+  /** Prints a line for each switch that is neither true nor false, and so keeps its default. */
+  static void checkSwitches() {
+    for (String name : List.of("redis.preimages", "call.paths")) {
+      String value = getOption(name);
+      if (value != null && !value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+        AgentLog.logWarning(
+            "ignoring raceproof." + name + "=" + value + ": expected true or false");
+      }
+    }
+  }
+
+  private static boolean isEnabled(String name) {
+    return !"false".equalsIgnoreCase(getOption(name));
+  }
+
   private static String readHostName() {
     try {
-      return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).get(0);
+      return StreamFiles.readText(Path.of("/proc/sys/kernel/hostname")).strip();
     } catch (IOException notLinux) {
       return Objects.requireNonNullElse(System.getenv("HOSTNAME"), "host-" + System.nanoTime());
     }

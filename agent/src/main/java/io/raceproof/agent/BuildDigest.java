@@ -1,13 +1,13 @@
 package io.raceproof.agent;
 
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.io.StreamFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -158,7 +158,7 @@ final class BuildDigest {
       String name = child.getName();
       if (name.endsWith(CLASS_SUFFIX)) {
         CRC32 checksum = new CRC32();
-        checksum.update(Files.readAllBytes(child.toPath()));
+        checksum.update(StreamFiles.readBytes(child.toPath()));
         addEntry(prefix + name, checksum.getValue());
       } else if (NESTED_LIBRARY.matcher(prefix + name).matches()) {
         addElement(child);

@@ -56,7 +56,8 @@ class AgentLifecycleIT {
   @CsvSource({
     "-Draceproof.service=, RACEPROOF_SERVICE",
     "-Draceproof.collectors=, RACEPROOF_COLLECTORS",
-    "-Draceproof.collectors=no-port, host:port"
+    "-Draceproof.collectors=no-port, host:port",
+    "-Draceproof.collectors=127.0.0.1:74500, host:port"
   })
   void badOptionIsNamedAndTheServiceStillRuns(String option, String expectedMessage)
       throws Exception {

@@ -1,13 +1,11 @@
 package com.example.safety;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.sql.DriverManager;
 import static com.example.safety.JdbcCases.createCase;
 
 import java.io.ByteArrayInputStream;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,6 +13,8 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

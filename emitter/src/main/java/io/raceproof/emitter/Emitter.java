@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ public final class Emitter implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 3000;
   private static final long REPORT_TIMEOUT_MILLIS = 1000;
   private static final long RECOVERY_DELAY_MILLIS = 100;
+  private static final long MAX_DEFERRAL_MILLIS = 10_000;
 
   private final BlockingQueue<Consumer<EmitterSession>> actions = new LinkedBlockingQueue<>();
   private final HybridClock clock = HybridClock.createSystemClock();
@@ -27,6 +29,8 @@ public final class Emitter implements AutoCloseable {
   private final List<String> collectorAddresses;
   private final SocketTransport transport;
   private final EmitterSession session;
+  private final Semaphore deferralEnd = new Semaphore(0);
+  private volatile boolean deferred = true;
   private volatile EmitterLedger ledger;
 
   /** Confined to the emitter's thread. */
@@ -35,7 +39,7 @@ public final class Emitter implements AutoCloseable {
   private Emitter(EmitterSettings settings, Credentials credentials) {
     transport =
         new SocketTransport(settings.origin().emitterId(), credentials, clock, actions::add);
-    session = new EmitterSession(settings, credentials.token(), clock, transport);
+    session = new EmitterSession(settings, credentials.getToken(), clock, transport);
     ledger = session.getLedger();
     collectorAddresses = settings.collectorAddresses();
     session.getBuffer().setBacklogListener(this::signalBacklog);
@@ -43,9 +47,27 @@ public final class Emitter implements AutoCloseable {
 
   /** Returns without waiting for a collector. Throws only if the credentials cannot be read. */
   public static Emitter start(EmitterSettings settings) throws IOException {
+    Emitter emitter = startDeferred(settings);
+    emitter.endDeferral();
+    return emitter;
+  }
+
+  /**
+   * As {@link #start}, but only buffers events until {@link #endDeferral}, or for 10 s. The JDK
+   * reads its settings for DNS, TLS, IPv6 and the common pool at their first use, which must not
+   * precede the lines of a service's {@code main} that set them.
+   */
+  public static Emitter startDeferred(EmitterSettings settings) throws IOException {
     Emitter emitter = new Emitter(settings, Credentials.load(settings.credentialsDirectory()));
     emitter.thread.start();
     return emitter;
+  }
+
+  public void endDeferral() {
+    if (deferred) {
+      deferred = false;
+      deferralEnd.release();
+    }
   }
 
   static Thread createThread(String name, Runnable body) {
@@ -68,6 +90,7 @@ public final class Emitter implements AutoCloseable {
   @Override
   public void close() {
     actions.add(EmitterSession::beginShutdown);
+    endDeferral();
     try {
       thread.join(SHUTDOWN_TIMEOUT_MILLIS);
       thread.interrupt();
@@ -84,6 +107,10 @@ public final class Emitter implements AutoCloseable {
     try (transport) {
       while (!session.isFinished()) {
         try {
+          if (deferred) {
+            var unused = deferralEnd.tryAcquire(MAX_DEFERRAL_MILLIS, TimeUnit.MILLISECONDS);
+            deferred = false;
+          }
           if (failure != null) {
             Thread.sleep(RECOVERY_DELAY_MILLIS);
             session.recoverFromFailure();

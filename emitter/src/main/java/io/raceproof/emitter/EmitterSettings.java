@@ -22,7 +22,7 @@ public record EmitterSettings(
 
   public EmitterSettings {
     if (collectorAddresses.isEmpty()
-        || !collectorAddresses.stream().allMatch(address -> address.matches("\\S+:\\d{1,5}"))) {
+        || !collectorAddresses.stream().allMatch(EmitterSettings::isAddress)) {
       throw new IllegalArgumentException(
           "collectorAddresses must be one or more host:port, but is " + collectorAddresses);
     }
@@ -31,5 +31,13 @@ public record EmitterSettings(
 
   public EmitterSettings(Origin origin, List<String> collectorAddresses) {
     this(origin, collectorAddresses, null, DEFAULT_BUFFER_BYTES);
+  }
+
+  private static boolean isAddress(String address) {
+    if (!address.matches("\\S+:\\d{1,5}")) {
+      return false;
+    }
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    return port >= 1 && port <= 65_535;
   }
 }

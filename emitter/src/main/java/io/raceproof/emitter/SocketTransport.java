@@ -14,8 +14,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ final class SocketTransport implements Transport, AutoCloseable {
   private final HybridClock clock;
   private final Consumer<Consumer<EmitterSession>> sessionExecutor;
   private volatile @Nullable ProbeListener probeListener;
+  private final Set<String> unresolvedAddresses = new HashSet<>();
   private @Nullable Connection current;
   private String lastRejection = "";
 
@@ -167,6 +171,9 @@ final class SocketTransport implements Transport, AutoCloseable {
             session -> {
               if (failure instanceof SSLHandshakeException || failure instanceof FormatException) {
                 reportRejection(address, failure.toString());
+              } else if (failure instanceof UnknownHostException
+                  && unresolvedAddresses.add(address)) {
+                System.err.println("raceproof-agent: cannot resolve the collector " + address);
               }
               session.handleDisconnect();
             });

@@ -31,7 +31,7 @@ public final class TimeCalls {
   /** Any other clock is fixed, or is application code that reads the time itself. */
   public static Instant instant(InstantSource clock, int caller) {
     Instant real = clock.instant();
-    if (!clock.getClass().getName().startsWith("java.time.Clock$System")) {
+    if (!isSystemClock(clock)) {
       return real;
     }
     long realNanos = real.getEpochSecond() * NANOS_PER_SECOND + real.getNano();
@@ -52,7 +52,7 @@ public final class TimeCalls {
 
   /** Returns the argument for the {@code now(Clock)} method of a {@code java.time} class. */
   public static Clock fixClock(Clock clock, int caller) {
-    return Clock.fixed(instant(clock, caller), clock.getZone());
+    return isSystemClock(clock) ? Clock.fixed(instant(clock, caller), clock.getZone()) : clock;
   }
 
   public static Clock fixClock(ZoneId zone, int caller) {
@@ -60,6 +60,34 @@ public final class TimeCalls {
   }
 
   public static Clock fixClock(int caller) {
-    return fixClock(ZoneId.systemDefault(), caller);
+    return new DefaultZoneClock(instant(Clock.systemUTC(), caller));
+  }
+
+  private static boolean isSystemClock(InstantSource clock) {
+    return clock.getClass().getName().startsWith("java.time.Clock$System");
+  }
+
+  /** Reads the default zone only on demand, since the first read fixes it for the process. */
+  private static final class DefaultZoneClock extends Clock {
+    private final Instant instant;
+
+    DefaultZoneClock(Instant instant) {
+      this.instant = instant;
+    }
+
+    @Override
+    public Instant instant() {
+      return instant;
+    }
+
+    @Override
+    public ZoneId getZone() {
+      return ZoneId.systemDefault();
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+      return Clock.fixed(instant, zone);
+    }
   }
 }

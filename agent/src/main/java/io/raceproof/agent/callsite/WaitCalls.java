@@ -30,7 +30,11 @@ public final class WaitCalls {
   }
 
   public static void sleep(Duration duration) throws InterruptedException {
-    sleep(TimeUnit.NANOSECONDS, TimeUnit.NANOSECONDS.convert(duration));
+    long nanos = TimeUnit.NANOSECONDS.convert(duration);
+    // Unlike TimeUnit.sleep, a sleep of zero throws if the thread is interrupted.
+    if (nanos >= 0) {
+      sleep(nanos / 1_000_000, (int) (nanos % 1_000_000));
+    }
   }
 
   public static void sleep(TimeUnit unit, long duration) throws InterruptedException {

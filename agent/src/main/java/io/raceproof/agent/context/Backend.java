@@ -50,6 +50,9 @@ public interface Backend extends UnwatchedCounter {
   /** Counts an event as sampled out, in place of {@link #emit}. */
   default void skipEvent(EventKind kind, long startMicros, long endMicros) {}
 
+  /** Notes that the service has used the network, so that the agent may use it too. */
+  default void allowNetworkUse() {}
+
   /** Runs once the application's shutdown hooks, which may still serve requests, have ended. */
   default void shutDown() {}
 

@@ -95,6 +95,8 @@ public final class Hooks {
               "reactor.netty.http.client.HttpClientConnect"),
           Hook.forLibrary("reactor", ROOT + "reactor", "reactor.core.publisher.Blocking"),
           Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
+          Hook.forBootstrap(
+              "jdk-startup", ROOT + "startup", "sun.nio.ch.Net", "jdk.internal.loader.BootLoader"),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(
               "unsupported",

@@ -38,7 +38,7 @@ public final class RecordBackend implements Backend {
       throw new IllegalArgumentException("set -Draceproof.collectors or RACEPROOF_COLLECTORS");
     }
     Emitter emitter =
-        Emitter.start(
+        Emitter.startDeferred(
             new EmitterSettings(
                 origin,
                 collectors,
@@ -60,7 +60,13 @@ public final class RecordBackend implements Backend {
   }
 
   @Override
+  public void allowNetworkUse() {
+    emitter.endDeferral();
+  }
+
+  @Override
   public void emit(DeferredEvent event) {
+    emitter.endDeferral();
     try {
       buffer.emitEvent(event);
     } catch (VirtualMachineError failure) {

@@ -1,10 +1,15 @@
 package io.raceproof.agent.redact;
 
 import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.io.StreamFiles;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 
 /**
@@ -19,9 +24,9 @@ final class LocalKey {
     Path file = directory.resolve(fileName);
     try {
       if (!Files.exists(file)) {
-        publishKey(Files.createTempFile(Files.createDirectories(directory), "key", null), file);
+        publishKey(Files.createTempDirectory(Files.createDirectories(directory), "key"), file);
       }
-      return Files.readString(file);
+      return StreamFiles.readText(file);
     } catch (IOException failure) {
       AgentLog.logWarning(
           "redaction tokens will differ between processes: cannot use " + file + ": " + failure);
@@ -30,13 +35,21 @@ final class LocalKey {
   }
 
   /** Linking is atomic and never overwrites, so concurrent processes agree on one key. */
-  private static void publishKey(Path temporaryFile, Path file) throws IOException {
+  private static void publishKey(Path privateDirectory, Path file) throws IOException {
+    Path temporaryFile = privateDirectory.resolve("key");
     try {
-      Files.createLink(file, Files.writeString(temporaryFile, UUID.randomUUID().toString()));
+      try (OutputStream output = new FileOutputStream(temporaryFile.toFile())) {
+        output.write(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+      }
+      if (temporaryFile.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+        Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-------"));
+      }
+      Files.createLink(file, temporaryFile);
     } catch (FileAlreadyExistsException expected) {
       // Another process published its key first.
     } finally {
-      Files.delete(temporaryFile);
+      Files.deleteIfExists(temporaryFile);
+      Files.delete(privateDirectory);
     }
   }
 }

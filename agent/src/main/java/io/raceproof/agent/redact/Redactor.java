@@ -6,10 +6,10 @@ import io.raceproof.payload.protobuf.MessageSchema;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.io.StreamFiles;
 import io.raceproof.stores.redis.model.SpringSessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -86,7 +86,7 @@ public final class Redactor {
     String key =
         credentialsDirectory == null
             ? LocalKey.loadOrCreate(KEY_FILE_NAME)
-            : Files.readString(credentialsDirectory.resolve(KEY_FILE_NAME));
+            : StreamFiles.readText(credentialsDirectory.resolve(KEY_FILE_NAME));
     if (key.isBlank()) {
       throw new IOException(KEY_FILE_NAME + " is empty");
     }

@@ -1,13 +1,12 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.agent.util.WeakIdentityMap;
-import java.lang.ref.WeakReference;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
@@ -20,6 +19,7 @@ import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.StatementModel;
+import java.lang.ref.WeakReference;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class SqlCommand {
   private static final SqlResult EXPECTED_RESULT = SqlResult.ofUpdateCount(SqlResult.UNKNOWN_COUNT);
   private static final int MAX_DESCRIPTION_LENGTH = 120;
+
   /** Weak, so that an idle thread retains nothing of its last trace. */
   private static final ThreadLocal<WeakReference<TraceClassifiers>> CLASSIFIERS =
       ThreadLocal.withInitial(() -> new WeakReference<>(null));

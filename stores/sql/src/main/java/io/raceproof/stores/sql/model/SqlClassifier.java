@@ -10,7 +10,6 @@ import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
 import io.raceproof.stores.sql.model.StatementModel.Output;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -238,7 +237,8 @@ public final class SqlClassifier {
     return new Access(new Resource(store, key, ""), type, value, value);
   }
 
-  private record Read(TableScan scan, Map<String, SqlValue> predicate, RowKeyFilter rowKeys) { boolean isAffectedBy(StatementModel write, Map<String, SqlValue> row, Set<String> writtenKeys) {
+  private record Read(TableScan scan, Map<String, SqlValue> predicate, RowKeyFilter rowKeys) {
+    boolean isAffectedBy(StatementModel write, Map<String, SqlValue> row, Set<String> writtenKeys) {
       if (rowKeys.mayContainAny(writtenKeys)) {
         return true;
       }
