@@ -4,6 +4,7 @@ import static com.example.safety.JdbcCases.createCase;
 
 import java.io.ByteArrayInputStream;
 import java.io.StringReader;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -26,7 +27,7 @@ final class SqlSessionCases {
       List.of(
           createCase("mariadb-diagnostics", 1, "mariadb", SqlSessionCases::readDiagnostics),
           createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
-          createCase("mariadb-password-rotation", 1, "mariadb", SqlSessionCases::rotatePassword),
+          new Case("mariadb-password-rotation", 1, SqlSessionCases::rotatePassword),
           new Case("sql-idle-threads", 1, SqlSessionCases::readOnManyThreads),
           createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
           createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
@@ -51,12 +52,13 @@ final class SqlSessionCases {
   }
 
   /** The server blocks the account after three failed logins in a row. */
-  private static Object rotatePassword(Environment environment, Connection connection, int size)
-      throws SQLException, InterruptedException {
+  private static Object rotatePassword(Environment environment, int size) throws Exception {
     String user = "rotating_" + ProcessHandle.current().pid();
-    String url = connection.getMetaData().getURL().split("\\?", 2)[0];
-    url = url.substring(0, url.lastIndexOf('/') + 1) + user + "?sslMode=disable";
-    try (Statement administration = connection.createStatement()) {
+    String url;
+    try (Connection connection = environment.connectDatabase("mariadb");
+        Statement administration = connection.createStatement()) {
+      String address = URI.create(connection.getMetaData().getURL().substring(5)).getAuthority();
+      url = "jdbc:mariadb://" + address + "/" + user + "?sslMode=disable";
       administration.execute("SET GLOBAL max_password_errors = 3");
       administration.execute("CREATE OR REPLACE DATABASE " + user);
       administration.execute("CREATE OR REPLACE USER " + user + " IDENTIFIED BY 'first'");
