@@ -10,6 +10,8 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.jar.Manifest;
 import javax.net.ssl.SSLContext;
@@ -32,6 +34,7 @@ public final class StartupApp {
     System.out.println(
         "protocols: " + List.of(SSLContext.getDefault().getDefaultSSLParameters().getProtocols()));
     System.out.println("manifest: " + isAgentManifestFirst());
+    System.out.println("initializer: " + Initialized.VERSION);
     System.out.println("clock: " + Instant.now(new ZonelessClock()));
     try (ServerSocketChannel listener = ServerSocketChannel.open().bind(null)) {
       InetAddress address = ((InetSocketAddress) listener.getLocalAddress()).getAddress();
@@ -44,6 +47,11 @@ public final class StartupApp {
     try (InputStream input = StartupApp.class.getResourceAsStream("/META-INF/MANIFEST.MF")) {
       return new Manifest(input).getMainAttributes().getValue("Premain-Class") != null;
     }
+  }
+
+  /** Its initializer waits for another thread's call through a method reference. */
+  private static final class Initialized {
+    static final int VERSION = CompletableFuture.supplyAsync(UUID::randomUUID).join().version();
   }
 
   private static final class ZonelessClock extends Clock {

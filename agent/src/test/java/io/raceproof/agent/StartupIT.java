@@ -51,6 +51,7 @@ class StartupIT {
     "protocols, [TLSv1.3]",
     "address, 0.0.0.0",
     "manifest, false",
+    "initializer, 4",
     "clock, 1970-01-01T00:00:00Z"
   })
   void serviceObservesTheSameAsWithoutTheAgent(String name, String expected) {

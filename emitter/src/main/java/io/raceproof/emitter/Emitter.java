@@ -91,13 +91,19 @@ public final class Emitter implements AutoCloseable {
   public void close() {
     actions.add(EmitterSession::beginShutdown);
     endDeferral();
+    // A cancelled job closes its emitter with the interrupt status set.
+    boolean interrupted = Thread.interrupted();
     try {
       thread.join(SHUTDOWN_TIMEOUT_MILLIS);
       thread.interrupt();
       thread.join(REPORT_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
       thread.interrupt();
-      Thread.currentThread().interrupt();
+      interrupted = true;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

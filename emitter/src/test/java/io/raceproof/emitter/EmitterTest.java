@@ -169,4 +169,24 @@ class EmitterTest {
       System.setErr(standardError);
     }
   }
+
+  @Test
+  @Timeout(60)
+  void closingOnAnInterruptedThreadStillWaitsForTheLastBatch() throws IOException {
+    Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+    try (LoopbackCollector collector = new LoopbackCollector(batches::add)) {
+      Emitter emitter =
+          Emitter.startDeferred(
+              new EmitterSettings(SampleEvents.ORIGIN, List.of(collector.getAddress())));
+      EventBuffer buffer = emitter.getBuffer();
+      Event event = SampleEvents.createWrite("stock:1", buffer.getClock().readMicros(), 100);
+      buffer.emitEvent(event);
+
+      Thread.currentThread().interrupt();
+      emitter.close();
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(batches).flatMap(Batch::decodeEvents).hasSize(1);
+    }
+  }
 }

@@ -26,6 +26,8 @@ public final class Entry {
   private volatile long respondedMicros;
 
   private Entry(EntryScope scope, TaskClock clock, long requestBytes) {
+    // A handler may have effects through a library that has no hook.
+    AgentRuntime.getBackend().blockIfExiting();
     scope.joins.beginEntry();
     task = new Task(scope, clock);
     scope.entryTask = task;

@@ -106,6 +106,12 @@ final class ConsumerState {
       return;
     }
     awaitingDelivery = false;
+    if (!AgentRuntime.getBackend().isEnabled()) {
+      currentRecords = List.of();
+      Tracer.endIteration();
+      return;
+    }
+    delivered.replaceAll(record -> Records.redactRecord(record, AgentRuntime.getProcessRedactor()));
     currentRecords = delivered;
     KafkaOperation delivery = new KafkaOperation(KafkaOperation.Type.DELIVERY, identity, delivered);
     String endpoint =

@@ -9,6 +9,8 @@ import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Records what a {@code KafkaProducer} publishes, without changing the records. */
@@ -62,9 +64,22 @@ final class ProducerAdvice {
       method = {"commitTransaction", "abortTransaction"},
       skipBody = true)
   static @Nullable Object endTransaction(@This Object producer, @MethodName String method) {
-    ProducerState.getState(producer)
-        .endTransaction(method.equals("commitTransaction"))
-        .forEach(Publish::beginCommand);
+    ProducerState state = ProducerState.getState(producer);
+    if (method.equals("commitTransaction")) {
+      state.beginCommit();
+    } else {
+      state.endTransaction(false);
+    }
     return SandboxCluster.skipInReplay();
+  }
+
+  /** A commit that has timed out or was interrupted may still complete. */
+  @After(type = PRODUCER, method = "commitTransaction")
+  static void endCommit(@This Object producer, @Thrown @Nullable Throwable failure) {
+    ProducerState.getState(producer)
+        .endCommit(
+            failure == null
+                || failure instanceof TimeoutException
+                || failure instanceof InterruptException);
   }
 }

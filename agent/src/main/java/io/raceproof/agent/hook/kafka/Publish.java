@@ -35,6 +35,11 @@ final class Publish {
    * recorded.
    */
   boolean beginCommand() {
+    return beginCommand(CompletableFuture.completedFuture(true));
+  }
+
+  /** As {@link #beginCommand()}, with no event if the transaction's {@code commit} is false. */
+  boolean beginCommand(CompletableFuture<Boolean> commit) {
     Resource topic = KafkaOperation.createResource(getRecord().topic());
     Command command = Command.begin(Records.estimateBytes(getRecord()), topic.hashKey());
     if (command == null) {
@@ -50,13 +55,21 @@ final class Publish {
     // The stage is not a task of the application.
     try (Activation ignored = Tracer.suppress()) {
       var unused =
-          storedRecord.whenComplete(
-              (stored, failure) ->
-                  command.finish(
-                      operation.toOperation(
-                          stored == null ? Completion.FAILED : Completion.REPLIED),
-                      accesses,
-                      stored == null ? List.of() : List.of(stored.toLink())));
+          storedRecord
+              .exceptionally(failure -> null)
+              .thenAcceptBoth(
+                  commit,
+                  (stored, committed) -> {
+                    if (!committed) {
+                      command.discard();
+                      return;
+                    }
+                    command.finish(
+                        operation.toOperation(
+                            stored == null ? Completion.FAILED : Completion.REPLIED),
+                        accesses,
+                        stored == null ? List.of() : List.of(stored.toLink()));
+                  });
     }
     return true;
   }

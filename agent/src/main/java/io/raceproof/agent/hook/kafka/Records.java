@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.kafka;
 
-import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.MessageBodies;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.util.Reflection;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.kafka.model.KafkaRecord;
@@ -14,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Copies records out of the client library, redacted. */
+/** Copies records out of the client library, and redacts the copies. */
 final class Records {
   private static final long RECORD_BYTES = 192;
   private static final long HEADER_BYTES = 64;
@@ -58,26 +59,30 @@ final class Records {
   }
 
   private static @Nullable Bytes copyBuffer(@Nullable ByteBuffer buffer) {
-    if (buffer == null) {
-      return null;
-    }
-    byte[] copy = new byte[buffer.remaining()];
-    buffer.duplicate().get(copy);
-    return Bytes.wrap(AgentRuntime.getRedactor().redactValue(copy));
+    return buffer == null ? null : MessageBodies.copyBody(buffer);
   }
 
   private static List<KafkaRecord.Header> copyHeaders(Header[] headers) {
     return Arrays.stream(headers)
-        .map(header -> new KafkaRecord.Header(header.key(), redactHeader(header)))
+        .map(header -> new KafkaRecord.Header(header.key(), copyArray(header.value())))
         .toList();
   }
 
-  private static @Nullable Bytes redactHeader(Header header) {
-    if (header.value() == null) {
-      return null;
-    }
-    String name = header.key();
-    return Bytes.wrap(AgentRuntime.getRedactor().redactBinaryHeader(name, header.value()));
+  static KafkaRecord redactRecord(KafkaRecord record, Redactor redactor) {
+    return new KafkaRecord(
+        record.topic(),
+        record.position(),
+        record.key() == null ? null : MessageBodies.redactBody(record.key(), redactor),
+        record.value() == null ? null : MessageBodies.redactBody(record.value(), redactor),
+        record.headers().stream().map(header -> redactHeader(header, redactor)).toList());
+  }
+
+  private static KafkaRecord.Header redactHeader(KafkaRecord.Header header, Redactor redactor) {
+    Bytes value = header.value();
+    return value == null
+        ? header
+        : new KafkaRecord.Header(
+            header.name(), Bytes.wrap(redactor.redactBinaryHeader(header.name(), value.unwrap())));
   }
 
   static long estimateBytes(KafkaRecord record) {

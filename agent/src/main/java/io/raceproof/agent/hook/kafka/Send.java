@@ -32,11 +32,16 @@ final class Send implements Callback {
   void publishRecord(ProducerRecord<?, ?> record, byte @Nullable [] key, byte @Nullable [] value) {
     if (!published) {
       published = true;
+      if (!AgentRuntime.getBackend().isEnabled()) {
+        producer.skipPublish();
+        return;
+      }
       Publish created =
           new Publish(
               KafkaOperation.Type.SEND,
               ConsumerIdentity.NONE,
-              Records.copyProduced(record, key, value));
+              Records.redactRecord(
+                  Records.copyProduced(record, key, value), AgentRuntime.getRedactor()));
       publish = producer.addPublish(created) ? created : null;
       callbackTask = callback == null ? null : Tracer.forkCurrentTask();
     }

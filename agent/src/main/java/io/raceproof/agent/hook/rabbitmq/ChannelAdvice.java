@@ -43,7 +43,9 @@ final class ChannelAdvice {
       @Argument(4) AMQP.@Nullable BasicProperties properties,
       @Argument(5) byte @Nullable [] body)
       throws IOException {
-    if (channel.isOpen()) {
+    if (!AgentRuntime.getBackend().isEnabled()) {
+      ChannelState.getState(channel).skipCommand();
+    } else if (channel.isOpen()) {
       ChannelState state = ChannelState.getState(channel);
       state.addCommand(
           new RabbitOperation(

@@ -94,6 +94,13 @@ final class ChannelState {
     recordCommand(operation);
   }
 
+  /** Stands for {@link #addCommand} while recording is off. */
+  synchronized void skipCommand() {
+    if (transaction != null) {
+      transaction.dropOperations();
+    }
+  }
+
   synchronized void selectTransactions() {
     transaction = transaction == null ? new QueuedOperations<>() : transaction;
   }

@@ -4,6 +4,7 @@ import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.LongString;
 import com.rabbitmq.client.impl.AMQImpl;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.MessageBodies;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.rabbitmq.model.RabbitMessage;
@@ -11,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +56,9 @@ final class Messages {
         exchange,
         redactor.redactText(routingKey),
         Bytes.wrap(redacted.toFrame(0, 0).getPayload()),
-        body == null ? Bytes.EMPTY : Bytes.wrap(redactor.redactValue(body.clone())));
+        body == null
+            ? Bytes.EMPTY
+            : MessageBodies.redactBody(MessageBodies.copyBody(ByteBuffer.wrap(body)), redactor));
   }
 
   static AMQP.BasicProperties decodeProperties(RabbitMessage message) throws IOException {

@@ -65,6 +65,10 @@ final class TracedConsumer implements Consumer {
 
   private void startDelivery(Envelope envelope, AMQP.BasicProperties properties, byte[] body) {
     try {
+      if (!AgentRuntime.getBackend().isEnabled()) {
+        Tracer.endIteration();
+        return;
+      }
       RabbitOperation delivery =
           new RabbitOperation(
               envelope.isRedeliver()
