@@ -180,4 +180,9 @@ public final class Shop {
   public void processAttachment(Document request) {
     Threads.sleepMillis(request.getLong("attachment_kb"));
   }
+
+  /** Delays the response after the request's last access, as a call to a payment provider does. */
+  public void awaitConfirmation(Document request) {
+    Threads.sleepMillis(request.getLong("confirmation_ms"));
+  }
 }

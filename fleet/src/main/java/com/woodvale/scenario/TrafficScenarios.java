@@ -1,5 +1,6 @@
 package com.woodvale.scenario;
 
+import com.woodvale.platform.Traits;
 import static com.woodvale.platform.Role.BACK;
 import static com.woodvale.platform.Role.FRONT;
 import static com.woodvale.platform.Role.PEER;
@@ -23,6 +24,7 @@ final class TrafficScenarios {
   private static final int MIN_CHECKOUT_SERVICES = 15;
   private static final int MAX_CHECKOUT_SERVICES = 40;
   private static final int MAX_HOT_REQUESTS_IN_FLIGHT = 512;
+  private static final int MAX_RESPONSE_DELAY_MILLIS = 8000;
   private static final long HOT_STOCK = 1_000_000_000;
 
   private TrafficScenarios() {}
@@ -92,7 +94,7 @@ final class TrafficScenarios {
             () -> sendSales(trial, unit.with("lines", profile.hotLineCount()), rate, saleCount),
             trial.context().executor());
     Threads.sleepMillis(getHotRaceTime(profile).toMillis());
-    trial.call(FRONT, "return", unit.with("attachment_kb", 250));
+    trial.call(FRONT, "return", addResponseDelay(trial, unit.with("attachment_kb", 250)));
     sales.join();
     trial.expectEqual(
         "stock", trial.readLong("stock"), HOT_STOCK - saleCount * profile.hotLineCount() + 1);
@@ -108,11 +110,18 @@ final class TrafficScenarios {
     trial.raceRequests(
         BACK,
         "sell",
-        trial.buildSlowRequest(250).with("quantity", 1),
-        trial.buildSlowRequest(250).with("quantity", 1));
+        addResponseDelay(trial, trial.buildSlowRequest(250).with("quantity", 1)),
+        addResponseDelay(trial, trial.buildSlowRequest(250).with("quantity", 1)));
     trial.expectEqual("stock", trial.readLong("stock"), 0);
     trial.call(BACK, "stock", unit.with("quantity", HOT_STOCK));
     sendSales(trial, unit, rate, countRequests(rate, profile.duration()) - harmlessSaleCount);
+  }
+
+  /** The agent holds a request's events until its response, so they reach analysis late. */
+  private static Document addResponseDelay(Trial trial, Document request) {
+    return trial.shop().traits().equals(Traits.PLAIN)
+        ? request
+        : request.with("confirmation_ms", trial.random().nextInt(MAX_RESPONSE_DELAY_MILLIS + 1));
   }
 
   private static Duration getHotRaceTime(LoadProfile profile) {

@@ -120,6 +120,7 @@ public final class Inventory {
       return SOLD_OUT;
     }
     shop.consultPeers(request);
+    shop.awaitConfirmation(request);
     return RESERVED;
   }
 
@@ -128,12 +129,14 @@ public final class Inventory {
     long quantity = shop.redis().getLong(stock);
     shop.processAttachment(request);
     shop.redis().set(stock, quantity + request.getLong("quantity"));
+    shop.awaitConfirmation(request);
     return Document.of("status", "returned");
   }
 
   public static Document receiveReturnAtomically(Shop shop, Document request) {
     shop.processAttachment(request);
     shop.redis().incrementBy(shop.getKey("stock", request), request.getLong("quantity"));
+    shop.awaitConfirmation(request);
     return Document.of("status", "returned");
   }
 
@@ -142,7 +145,9 @@ public final class Inventory {
       return SOLD_OUT;
     }
     shop.processAttachment(request);
-    return recordSale(shop, request);
+    Document response = recordSale(shop, request);
+    shop.awaitConfirmation(request);
+    return response;
   }
 
   public static void allocateQueuedOrder(Shop shop, Document message) {
