@@ -201,6 +201,10 @@ final class AccessLog {
     getChunk(index).accesses.setFlag(getSlot(index), flag);
   }
 
+  void clearFlag(long index, PackedAccesses.Flag flag) {
+    getChunk(index).accesses.clearFlag(getSlot(index), flag);
+  }
+
   void copyEntry(long index, ReorderBuffer target) {
     target.addCopy(getChunk(index).accesses, getSlot(index));
   }

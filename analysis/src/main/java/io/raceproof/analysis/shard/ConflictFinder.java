@@ -46,6 +46,9 @@ final class ConflictFinder {
    */
   private int skipBudget = MAX_SKIP_BUDGET;
 
+  /** The same for the writes that {@link #findConflictOfLateCheck} passes. */
+  private int searchBudget = MAX_SKIP_BUDGET;
+
   ConflictFinder(
       AccessLog log,
       long horizonMicros,
@@ -88,6 +91,33 @@ final class ConflictFinder {
     }
   }
 
+  /**
+   * Searches the unpruned writes for a partner of the check-then-write to which the late access at
+   * {@code cursor} belongs. The pruned lists may have lost it, and the write may have been paired
+   * without its check.
+   */
+  void findConflictOfLateCheck(ParticipantCursor cursor) {
+    long writeIndex = log.isWrite(cursor.getIndex()) ? cursor.getIndex() : cursor.findLaterWrite();
+    // A later entry will be paired with the check in place.
+    if (writeIndex == AccessLog.NONE || writeIndex > cursor.getIndex()) {
+      return;
+    }
+    Participant writer = partners.loadParticipant(writeIndex);
+    Position position = writer.getPosition();
+    for (long index = log.getLink(cursor.getIndex(), AccessLog.Link.PREVIOUS_WRITE);
+        writer.hasCheck() && searchBudget > 0 && log.reachesTime(index, position.traceStartMicros());
+        index = log.getLink(index, AccessLog.Link.PREVIOUS_WRITE)) {
+      searchBudget--;
+      if (log.endsBefore(index, position.endMicros())
+          && !log.endsBefore(index, position.traceStartMicros())
+          && log.getTraceId(index) != position.traceId()
+          && AccessRecord.fieldsOverlap(writer.access().fieldHash(), log.getFieldHash(index))) {
+        reportConflict(writer, index, Conflict.Relation.OVERLAPPING);
+        return;
+      }
+    }
+  }
+
   long getBytes() {
     return heads.getBytes();
   }
@@ -101,6 +131,7 @@ final class ConflictFinder {
 
   private void pairAccess(ParticipantCursor cursor) {
     skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_PAIRING);
+    searchBudget = Math.min(MAX_SKIP_BUDGET, searchBudget + SKIP_BUDGET_PER_PAIRING);
     Participant current = cursor.toParticipant();
     AccessRecord access = current.access();
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;

@@ -36,7 +36,7 @@ final class PackedAccesses {
   private static final int INITIAL_LABEL_BYTES = 8;
   private static final ValueSummary.Kind[] KINDS = ValueSummary.Kind.values();
 
-  /** What analysis has found out about an access. A copy keeps its flags. */
+  /** What analysis has found out about an access. A copy starts with its flags. */
   enum Flag {
     /** It arrived too late for the analysis of the previous access to its key. */
     OUT_OF_ORDER(1 << 3),
@@ -128,6 +128,10 @@ final class PackedAccesses {
 
   void setFlag(int slot, Flag flag) {
     words[slot * WORD_COUNT + FIELD_AND_FLAGS_PAIR] |= flag.mask;
+  }
+
+  void clearFlag(int slot, Flag flag) {
+    words[slot * WORD_COUNT + FIELD_AND_FLAGS_PAIR] &= ~flag.mask;
   }
 
   void clear() {

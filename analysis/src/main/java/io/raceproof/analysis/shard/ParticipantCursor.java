@@ -109,6 +109,11 @@ final class ParticipantCursor {
     return Hashing.combineHashes(getVariantId(), kind.name().hashCode() * 2L + (checked ? 1 : 0));
   }
 
+  /** Returns the index of a write that follows this access, or {@link AccessLog#NONE}. */
+  long findLaterWrite() {
+    return hasLaterWrite() ? laterWriteIndexes[0] : NONE;
+  }
+
   boolean hasLaterWrite() {
     return laterWriteCount > 0;
   }

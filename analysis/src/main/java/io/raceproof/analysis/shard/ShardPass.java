@@ -161,6 +161,8 @@ final class ShardPass {
       if (isOutOfOrder(index, Link.PREVIOUS_ON_KEY)
           || isOutOfOrder(index, Link.PREVIOUS_IN_TRACE)) {
         markOutOfOrder(index);
+      } else if (isOrderedPass() && continuesBacklog(index)) {
+        log.setFlag(index, Flag.OUT_OF_ORDER);
       }
     }
     while (log.getSize() > MAX_LOG_SIZE
@@ -180,6 +182,14 @@ final class ShardPass {
         previousIndex < nextPairedIndex ? LOOKAHEAD_MICROS - ReorderBuffer.BUCKET_MICROS : 0;
     return previousIndex != NONE
         && !log.endsBefore(previousIndex, log.getEndMicros(index) - lookaheadMicros + 1);
+  }
+
+  /** Whether the entry follows one that is out of order, and is far behind the watermark too. */
+  private boolean continuesBacklog(long index) {
+    long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+    return previousIndex != NONE
+        && log.hasFlag(previousIndex, Flag.OUT_OF_ORDER)
+        && log.getEndMicros(index) < watermarkMicros - LOOKAHEAD_MICROS;
   }
 
   private void markOutOfOrder(long index) {
@@ -232,6 +242,8 @@ final class ShardPass {
     separateChecks.findConflict(cursor, selector);
     if (orderedPass != null) {
       copyIfOutOfOrder(index, orderedPass);
+    } else if (log.hasFlag(index, Flag.OUT_OF_ORDER)) {
+      finder.findConflictOfLateCheck(cursor);
     }
   }
 
@@ -252,6 +264,7 @@ final class ShardPass {
           if (log.endsBefore(entry, affectedMicros)) {
             log.setFlag(entry, Flag.PARTNER_ONLY);
           }
+          log.clearFlag(entry, Flag.OUT_OF_ORDER);
           log.copyEntry(entry, target.pending);
           target.limitPendingBytes();
         });

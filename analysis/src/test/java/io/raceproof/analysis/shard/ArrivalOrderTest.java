@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.raceproof.analysis.shard.AccessHistory.READ_SITE;
 import static io.raceproof.analysis.shard.AccessHistory.WRITE_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,6 +154,38 @@ class ArrivalOrderTest {
 
     assertThat(history.witnesses).hasSize(1);
     assertThat(history.occurrenceCount).isEqualTo(1);
+  }
+
+  /** Such a witness lies in incomplete windows, but without it there would be no finding. */
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE", "INCREMENT"})
+  void racePastTheLatenessIsFoundOnAKeyOfTheOrderedPass(AccessType type) {
+    Request slowPage = history.startRequest(KEY, 0);
+    slowPage.addAccess(4, AccessType.READ, 40, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    Request late = history.startRequest(KEY, 5000);
+    late.addAccess(READ_SITE, AccessType.READ, 5001, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    late.addAccess(3, type, 5200, ValueSummary.UNKNOWN, ValueSummary.ABSENT);
+    for (long millis = 30; millis < 60_000; millis += 10) {
+      history.startRequest(KEY, millis - 5).addIncrement(millis, 5, 6);
+      history
+          .startRequest(KEY, millis - 30)
+          .addAccess(4, AccessType.READ, millis + 1, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
+    }
+
+    history.runShardWithDelays(
+        access -> {
+          long traceId = access.position().traceId();
+          if (traceId == late.traceId && access.type() != AccessType.INCREMENT) {
+            return 45_000;
+          }
+          return traceId == slowPage.traceId ? 2000 : 0;
+        });
+
+    assertThat(history.witnesses)
+        .anyMatch(
+            witness ->
+                witness.anomaly() != Anomaly.NONE
+                    && witness.signature().equals(Signature.of(7, WRITE_SITE, 3)));
   }
 
   private static Set<List<Object>> listClassKeys(List<Witness> witnesses) {
