@@ -1,11 +1,11 @@
 package com.woodvale.scenario;
 
-import com.woodvale.platform.Traits;
 import static com.woodvale.platform.Role.BACK;
 import static com.woodvale.platform.Role.FRONT;
 import static com.woodvale.platform.Role.PEER;
 import static com.woodvale.scenario.Scenario.serve;
 
+import com.woodvale.platform.Traits;
 import com.woodvale.shop.Checkout;
 import com.woodvale.shop.Inventory;
 import com.woodvale.util.Document;

@@ -105,7 +105,9 @@ final class ConflictFinder {
     Participant writer = partners.loadParticipant(writeIndex);
     Position position = writer.getPosition();
     for (long index = log.getLink(cursor.getIndex(), AccessLog.Link.PREVIOUS_WRITE);
-        writer.hasCheck() && searchBudget > 0 && log.reachesTime(index, position.traceStartMicros());
+        writer.hasCheck()
+            && searchBudget > 0
+            && log.reachesTime(index, position.traceStartMicros());
         index = log.getLink(index, AccessLog.Link.PREVIOUS_WRITE)) {
       searchBudget--;
       if (log.endsBefore(index, position.endMicros())

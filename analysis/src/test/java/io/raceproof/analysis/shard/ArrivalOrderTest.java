@@ -1,6 +1,5 @@
 package io.raceproof.analysis.shard;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static io.raceproof.analysis.shard.AccessHistory.READ_SITE;
 import static io.raceproof.analysis.shard.AccessHistory.WRITE_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

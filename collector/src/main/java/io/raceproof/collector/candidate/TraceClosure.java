@@ -198,18 +198,18 @@ final class TraceClosure {
   }
 
   private void includeTrace(long traceId) {
-    addTraceId(traceIds, traceId);
+    addTraceId(traceIds, traceId, MAX_TRACE_COUNT);
   }
 
   private void includeRelatedTrace(long traceId) {
-    addTraceId(relatedTraceIds, traceId);
+    addTraceId(relatedTraceIds, traceId, witness.relatedTraceIds().size() + MAX_TRACE_COUNT);
   }
 
-  private void addTraceId(Collection<Long> ids, long traceId) {
+  private void addTraceId(Collection<Long> ids, long traceId, int maxCount) {
     if (ids.contains(traceId)) {
       return;
     }
-    if (ids.size() < MAX_TRACE_COUNT) {
+    if (ids.size() < maxCount) {
       ids.add(traceId);
     } else {
       omissions.add("the linked traces after the first " + MAX_TRACE_COUNT);

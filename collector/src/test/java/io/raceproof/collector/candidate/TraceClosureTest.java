@@ -17,6 +17,7 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,30 @@ class TraceClosureTest {
     closure.addEvents(List.of(publishes));
 
     assertThat(closure.listOmissions()).containsExactly("the messages after the first 64");
+  }
+
+  @Test
+  void includesTheDeliveryOfACheckAmongManyRelatedTraces() {
+    TraceClosure workflow =
+        new TraceClosure(
+            new Witness(
+                Signature.of(0, 1, 1),
+                0,
+                Anomaly.NONE,
+                0,
+                new EventId(200, StepPath.of(1)),
+                new EventId(201, StepPath.of(1)),
+                LongStream.rangeClosed(1, 29).boxed().toList(),
+                0,
+                0));
+
+    workflow.addEvents(
+        List.of(
+            createEvent(PUBLISHER_ID, 0, EventKind.COMMAND, "publisher", MESSAGE_ID),
+            createEvent(100, 0, EventKind.ENTRY, "subscriber", MESSAGE_ID)));
+
+    assertThat(workflow.listRelatedTraces()).extracting(Trace::traceId).contains(100L);
+    assertThat(workflow.listOmissions()).isEmpty();
   }
 
   private void addMessage(long traceId, EventKind kind, String service, long messageId) {
