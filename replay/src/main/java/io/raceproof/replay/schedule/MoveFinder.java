@@ -222,6 +222,9 @@ final class MoveFinder {
     if (schedule.mode() == Schedule.Mode.FIDELITY && recorded.isPresent()) {
       context.stores().restoreObservedValues(recorded.get());
     }
+    context
+        .stores()
+        .prepareChoice(command.operation(), log.peekKey(command), recorded.orElse(null));
     timeouts.fireExpiriesBefore(command);
     log.addRelease(command, RunStep.Execution.LIVE);
     lastReleasedId = command.getId();

@@ -6,11 +6,18 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A private server that holds keys or rows. */
 public interface PrivateStore extends PrivateServer {
   /** Sets what a recorded command's result depends on, and leaves all other state as it is. */
   void restoreObservedValues(Event recordedCommand) throws IOException;
+
+  /**
+   * Fixes what the next command chooses at random: what {@code recordedCommand} chose, if that is
+   * still there, and otherwise something that depends only on {@code stepKey}.
+   */
+  default void prepareChoice(String stepKey, @Nullable Event recordedCommand) {}
 
   /** Gives the key of {@code entry} that value and time to live, and creates it if it is absent. */
   default void replaceEntry(StoreState.Entry entry) throws IOException {}

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The private servers of one sandbox, one for each production store, whatever its addresses. They
@@ -234,6 +235,14 @@ public final class StoreSet implements Closeable {
   public void restoreObservedValues(Event recordedCommand) throws IOException {
     if (getServer(recordedCommand.operation()) instanceof PrivateStore store) {
       store.restoreObservedValues(recordedCommand);
+    }
+  }
+
+  /** As {@link PrivateStore#prepareChoice}, on the server of {@code command}. */
+  public void prepareChoice(Operation command, String stepKey, @Nullable Event recordedCommand)
+      throws IOException {
+    if (getServer(command) instanceof PrivateStore store) {
+      store.prepareChoice(stepKey, recordedCommand);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.raceproof.stores.redis.server;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisPoll;
 import io.raceproof.stores.redis.model.RedisScripts;
@@ -16,18 +17,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes services' commands independent of real time, of credentials and of the production server's
- * script cache. Thread-safe; each {@link Session} belongs to one connection's thread.
+ * Makes services' commands independent of real time, of chance, of credentials and of the
+ * production server's script cache. Thread-safe; each {@link Session} belongs to one connection's
+ * thread.
  */
 final class CommandRewriter {
   private static final String FROZEN_CLOCK = loadFrozenClock();
 
   private static final Pattern TIME_CALL = Pattern.compile("(?i)['\"]time['\"]");
+  private static final Pattern RANDOM_COMMAND =
+      Pattern.compile("(?i)SPOP|[SZ]RANDMEMBER|HRANDFIELD");
   private static final long SHIFTED_TICK_MICROS = 7;
 
   private final ScriptRegistry scripts;
@@ -39,6 +46,8 @@ final class CommandRewriter {
   private volatile long frozenMillis = System.currentTimeMillis();
   private long tickMicros = 1;
   private long elapsedMicros;
+  private String choiceKey = "";
+  private @Nullable Event recordedChoice;
 
   CommandRewriter(ScriptRegistry scripts, RedisQueues queues) {
     this.scripts = scripts;
@@ -49,6 +58,7 @@ final class CommandRewriter {
     recordedChoices.clear();
     tickMicros = 1;
     elapsedMicros = 0;
+    prepareChoice("", null);
     for (RedisEvent event : replayed) {
       event.forEachReply((command, reply) -> addChoice(command, reply));
     }
@@ -68,8 +78,8 @@ final class CommandRewriter {
         "EVAL",
         wrapSource(
             "return redis.pcall(unpack(ARGV))",
-            /* checksKeys= */ false,
-            command.name().equals("TIME")),
+            "'" + command.name() + "'",
+            /* checksKeys= */ false),
         0,
         command.name(),
         command.arguments());
@@ -80,6 +90,11 @@ final class CommandRewriter {
    */
   synchronized void shiftClock() {
     tickMicros = SHIFTED_TICK_MICROS;
+  }
+
+  synchronized void prepareChoice(String stepKey, @Nullable Event recordedCommand) {
+    choiceKey = stepKey;
+    recordedChoice = recordedCommand;
   }
 
   Session openSession() {
@@ -104,12 +119,16 @@ final class CommandRewriter {
 
   private Bytes wrapScript(Bytes body) {
     String source = new String(body.unwrap(), StandardCharsets.ISO_8859_1);
-    return wrapSource(source, /* checksKeys= */ true, TIME_CALL.matcher(source).find());
+    return wrapSource(source, source, /* checksKeys= */ true);
   }
 
-  /** Each command that reads the time gets a later one, so that times follow the schedule. */
-  private synchronized Bytes wrapSource(String source, boolean checksKeys, boolean readsTime) {
-    elapsedMicros += readsTime ? tickMicros : 0;
+  /**
+   * Each command that reads the time gets a later one, so that times follow the schedule.
+   *
+   * @param calls a text with the quoted names of the commands that {@code source} calls
+   */
+  private synchronized Bytes wrapSource(String source, String calls, boolean checksKeys) {
+    elapsedMicros += TIME_CALL.matcher(calls).find() ? tickMicros : 0;
     int shebangLength = source.startsWith("#!") ? source.indexOf('\n') + 1 : 0;
     String wrapped =
         source.substring(0, shebangLength)
@@ -120,9 +139,33 @@ final class CommandRewriter {
             + ", "
             + checksKeys
             + "\n"
+            + (RANDOM_COMMAND.matcher(calls).find()
+                ? defineChoice()
+                : "local choice_key, recorded_choices = '', {}\n")
             + FROZEN_CLOCK
             + source.substring(shebangLength);
     return Bytes.wrap(wrapped.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  private String defineChoice() {
+    Set<String> digests = new TreeSet<>();
+    if (recordedChoice != null) {
+      RedisEvent.decodeCommand(recordedChoice)
+          .forEachReply(
+              (command, reply) ->
+                  reply
+                      .flattenLeaves()
+                      .forEach(leaf -> digests.add(RedisScripts.computeDigest(leaf))));
+    }
+    return digests.stream()
+        .map(digest -> "['" + digest + "'] = true")
+        .collect(
+            Collectors.joining(
+                ", ",
+                "local choice_key, recorded_choices = '"
+                    + RedisScripts.computeDigest(Bytes.ofUtf8(choiceKey))
+                    + "', {",
+                "}\n"));
   }
 
   private RedisCommand resolveDigest(RedisCommand command) throws IOException {
@@ -202,6 +245,8 @@ final class CommandRewriter {
         case "EVALSHA", "EVALSHA_RO" -> resolveDigest(command);
         case "SCRIPT" -> command.isKeyword(0, "EXISTS") ? answerScriptExists(command) : command;
         case "XADD" -> applyFrozenClock(preferRecordedId(command));
+        case "SPOP", "SRANDMEMBER", "ZRANDMEMBER", "HRANDFIELD" ->
+            command.arguments().size() <= 2 ? applyFrozenClock(command) : command;
         case "SET" -> command.arguments().size() > 2 ? applyFrozenClock(command) : command;
         case "SETEX",
             "PSETEX",

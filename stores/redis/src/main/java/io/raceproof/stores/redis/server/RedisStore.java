@@ -243,6 +243,11 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   }
 
   @Override
+  public void prepareChoice(String stepKey, @Nullable Event recordedCommand) {
+    rewriter.prepareChoice(stepKey, recordedCommand);
+  }
+
+  @Override
   public void shiftClock(Duration offset) {
     rewriter.shiftClock();
   }

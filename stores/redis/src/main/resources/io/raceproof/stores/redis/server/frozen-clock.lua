@@ -1,5 +1,6 @@
--- Shadows the `redis` table so that the script which follows sees a frozen clock.
--- CommandRewriter defines frozen_millis, time_micros for the reply to TIME, and checks_keys.
+-- Shadows the `redis` table so that the script which follows sees a frozen clock and fixed choices.
+-- CommandRewriter defines frozen_millis, time_micros for the reply to TIME, checks_keys, choice_key
+-- and recorded_choices.
 -- A time to live of T ms is stored as the real expiry time
 -- FAR_FUTURE + T * 1000, which never arrives and from which T can be recovered exactly.
 local redis = (function(real)
@@ -51,6 +52,28 @@ local redis = (function(real)
     return invoke(unpack(arguments))
   end
 
+  local MEMBER_LISTINGS = {
+    SPOP = {'SMEMBERS'}, SRANDMEMBER = {'SMEMBERS'}, HRANDFIELD = {'HKEYS'}, ZRANDMEMBER = {'ZRANGE', 0, -1}}
+
+  -- Orders the members by a hash of choice_key, after those whose digests are in recorded_choices.
+  local function choose_members(invoke, name, key, count)
+    local listing = MEMBER_LISTINGS[name]
+    local members = invoke(listing[1], key, unpack(listing, 2))
+    if members.err then return members end
+    local ranks = {}
+    for _, member in ipairs(members) do
+      ranks[member] = (recorded_choices[real.sha1hex(member)] and '0' or '1') .. real.sha1hex(choice_key .. member)
+    end
+    table.sort(members, function(first, second) return ranks[first] < ranks[second] end)
+    local chosen = {}
+    local repeats = count and count < 0 and #members > 0
+    for index = 1, repeats and -count or math.min(count or 1, #members) do
+      chosen[index] = members[(index - 1) % #members + 1]
+      if name == 'SPOP' then invoke('SREM', key, chosen[index]) end
+    end
+    return count and chosen or chosen[1] or false
+  end
+
   local declared_keys = {}
   for _, key in ipairs(KEYS) do declared_keys[key] = true end
 
@@ -70,6 +93,8 @@ local redis = (function(real)
       return {format_integer(math.floor(time_micros / 1e6)), format_integer(time_micros % 1e6)}
     elseif name:match('^P?TTL$') or name:match('^P?EXPIRETIME$') then
       return read_ttl(invoke, name, arguments[2])
+    elseif MEMBER_LISTINGS[name] and (#arguments == 2 or #arguments == 3 and tonumber(arguments[3])) then
+      return choose_members(invoke, name, arguments[2], arguments[3] and tonumber(arguments[3]))
     elseif name == 'XADD' then
       return add_entry(invoke, arguments)
     elseif name:match('^P?EXPIRE') then

@@ -24,8 +24,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -439,6 +441,43 @@ class RedisStoreTest {
     assertThat(store.canDeliver(createPendingOperation(poll), "worker", message)).isTrue();
     client.sendCommand("RPUSH high created");
     assertThat(store.canDeliver(createPendingOperation(poll), "worker", message)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SRANDMEMBER set",
+        "SRANDMEMBER set -3",
+        "SPOP set",
+        "SPOP set 2",
+        "HRANDFIELD hash",
+        "ZRANDMEMBER zset 2",
+        "EVAL return(redis.call('spop',KEYS[1])) 1 set"
+      })
+  void choosesByTheStepUnlessTheRecordingShowsAChoice(String command) throws IOException {
+    Set<String> choices = new HashSet<>();
+    for (int step = 0; step < 8; step++) {
+      fillCollections("step " + step, null);
+      Event recorded = client.recordCommand(command);
+      String choice = new RedisDriver().describeResult(recorded);
+      choices.add(choice);
+      fillCollections("step " + step, null);
+      assertThat(client.sendCommand(command)).isEqualTo(choice);
+      fillCollections("another step", recorded);
+      assertThat(client.sendCommand(command).split("\\W+")).containsOnly(choice.split("\\W+"));
+      assertThat(client.sendCommand("SCARD set").equals("20"))
+          .isEqualTo(!command.matches("(?i).*spop.*"));
+    }
+    assertThat(choices).hasSizeGreaterThan(1);
+  }
+
+  private void fillCollections(String stepKey, Event recorded) throws IOException {
+    for (int index = 0; index < 20; index++) {
+      client.sendCommand("SADD set m" + index);
+      client.sendCommand("HSET hash m" + index + " 1");
+      client.sendCommand("ZADD zset 1 m" + index);
+    }
+    store.prepareChoice(stepKey, recorded);
   }
 
   private Seed resetToRecording() throws IOException {
