@@ -5,12 +5,15 @@ import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.Channel;
 import com.rabbitmq.client.Connection;
 import com.rabbitmq.client.ConnectionFactory;
+import com.rabbitmq.client.DeliverCallback;
+import com.rabbitmq.client.Delivery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
 
 /**
  * The scenarios on RabbitMQ, with one queue for each. The arguments are the ports of RabbitMQ,
@@ -18,15 +21,19 @@ import java.util.concurrent.Executors;
  */
 public final class RabbitScenarios {
   public static final List<String> BUGS = List.of("spread", "pooled", "premature", "shared");
-  public static final List<String> TWINS = List.of("ordered", "retried", "transacted", "single");
+  public static final List<String> TWINS =
+      List.of("ordered", "retried", "transacted", "single", "limited", "serial");
   private static final String EXCHANGE = "events";
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ScenarioService service;
   private final Connection connection;
+  private final Connection singleThreadedConnection;
 
-  private RabbitScenarios(Connection connection, ScenarioService service) {
-    this.connection = connection;
+  private RabbitScenarios(ConnectionFactory factory, ScenarioService service)
+      throws IOException, TimeoutException {
+    connection = factory.newConnection();
+    singleThreadedConnection = factory.newConnection(Executors.newSingleThreadExecutor());
     this.service = service;
   }
 
@@ -34,15 +41,17 @@ public final class RabbitScenarios {
     ConnectionFactory factory = new ConnectionFactory();
     factory.setHost("127.0.0.1");
     factory.setPort(Integer.parseInt(arguments[0]));
-    new RabbitScenarios(
-            factory.newConnection(), new ScenarioService(Integer.parseInt(arguments[1])))
+    new RabbitScenarios(factory, new ScenarioService(Integer.parseInt(arguments[1])))
         .startService(Integer.parseInt(arguments[2]));
   }
 
   private void startService(int port) throws IOException {
     for (List<String> queues :
         List.of(
-            BUGS, TWINS, ScenarioService.FIXED ? List.of("shared") : List.of("spread", "shared"))) {
+            BUGS,
+            TWINS,
+            List.of("serial"),
+            ScenarioService.FIXED ? List.of("shared") : List.of("spread", "shared"))) {
       for (String queue : queues) {
         startConsumer(queue);
       }
@@ -75,27 +84,42 @@ public final class RabbitScenarios {
   }
 
   private void startConsumer(String queue) throws IOException {
-    Channel channel = connection.createChannel();
+    Channel channel =
+        (queue.equals("serial") ? singleThreadedConnection : connection).createChannel();
     channel.exchangeDeclare(EXCHANGE, "direct");
     channel.queueDeclare(queue, true, false, false, null);
     channel.queueBind(queue, EXCHANGE, queue);
-    channel.basicQos(1);
+    boolean limited = queue.equals("limited");
     boolean pooled = queue.equals("pooled");
-    channel.basicConsume(
-        queue,
-        pooled,
+    channel.basicQos(1, /* global= */ limited);
+    DeliverCallback callback =
         (tag, delivery) -> {
-          String key = delivery.getProperties().getHeaders().get("key").toString();
-          String value =
-              new String(delivery.getBody(), StandardCharsets.UTF_8).substring(key.length() + 1);
-          if (pooled) {
-            threads.execute(() -> service.handleMessage(queue, key, value));
-          } else if (service.handleMessage(queue, key, value)) {
-            channel.basicAck(delivery.getEnvelope().getDeliveryTag(), false);
+          if (pooled || limited) {
+            var unused =
+                threads.submit(
+                    () -> {
+                      handleDelivery(pooled ? null : channel, queue, delivery);
+                      return null;
+                    });
           } else {
-            channel.basicNack(delivery.getEnvelope().getDeliveryTag(), false, true);
+            handleDelivery(channel, queue, delivery);
           }
-        },
-        tag -> {});
+        };
+    for (int index = 0; index < (limited ? 2 : 1); index++) {
+      channel.basicConsume(queue, pooled, callback, tag -> {});
+    }
+  }
+
+  /** {@code channel} is null if the broker expects no acknowledgement. */
+  private void handleDelivery(Channel channel, String queue, Delivery delivery) throws IOException {
+    String key = delivery.getProperties().getHeaders().get("key").toString();
+    String value =
+        new String(delivery.getBody(), StandardCharsets.UTF_8).substring(key.length() + 1);
+    boolean handled = service.handleMessage(queue, key, value);
+    if (channel != null && handled) {
+      channel.basicAck(delivery.getEnvelope().getDeliveryTag(), false);
+    } else if (channel != null) {
+      channel.basicNack(delivery.getEnvelope().getDeliveryTag(), false, true);
+    }
   }
 }

@@ -39,7 +39,7 @@ record ScenarioService(int redisPort) {
           return !scenario.equals("retried");
         }
         redis.set(key + ":invoice", amount);
-      } else if (scenario.equals("shared") || scenario.equals("single")) {
+      } else if (List.of("shared", "single", "limited", "serial").contains(scenario)) {
         long balance = Long.parseLong(Objects.requireNonNullElse(redis.get(key), "0"));
         redis.set(key, Long.toString(balance + Long.parseLong(value)));
       } else {

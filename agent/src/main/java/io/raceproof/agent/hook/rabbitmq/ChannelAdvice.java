@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.rabbitmq;
 
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.Channel;
+import com.rabbitmq.client.Connection;
 import com.rabbitmq.client.Consumer;
 import com.rabbitmq.client.ExceptionHandler;
 import com.rabbitmq.client.impl.AMQConnection;
@@ -15,7 +16,10 @@ import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,13 +83,31 @@ final class ChannelAdvice {
 
   @After(type = CHANNEL, method = CONSUME)
   static void addConsumer(
-      @This Object channel, @Argument(6) TracedConsumer consumer, @Return String tag) {
-    ChannelState.getState(channel).updateSandbox(sandbox -> sandbox.addConsumer(tag, consumer));
+      @This Channel channel, @Argument(6) TracedConsumer consumer, @Return String tag) {
+    ChannelState.getState(channel)
+        .updateSandbox(
+            sandbox -> {
+              findConsumerExecutor(channel.getConnection()).ifPresent(sandbox::setExecutor);
+              sandbox.addConsumer(tag, consumer);
+            });
+  }
+
+  /** Returns nothing if the connection uses the library's own thread pool. */
+  private static Optional<Executor> findConsumerExecutor(Connection connection) {
+    try {
+      Field field = AMQConnection.class.getDeclaredField("consumerWorkServiceExecutor");
+      field.setAccessible(true);
+      return Optional.ofNullable((Executor) field.get(connection));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot read the consumer executor of " + connection, e);
+    }
   }
 
   @Before(type = CHANNEL, method = "basicQos(IIZ)")
-  static void setPrefetchCount(@This Object channel, @Argument(1) int count) {
-    ChannelState.getState(channel).updateSandbox(sandbox -> sandbox.setPrefetchCount(count));
+  static void setPrefetchCount(
+      @This Object channel, @Argument(1) int count, @Argument(2) boolean global) {
+    ChannelState.getState(channel)
+        .updateSandbox(sandbox -> sandbox.setPrefetchCount(count, global));
   }
 
   @Before(

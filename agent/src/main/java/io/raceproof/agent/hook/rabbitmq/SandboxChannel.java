@@ -16,16 +16,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /**
  * Delivers messages to one channel's consumers in replay mode. Its thread waits at a poll gate
- * whenever no handler runs and some consumer is below its prefetch count. Thread-safe.
+ * whenever no handler runs and some consumer is below its own and the channel's prefetch count.
+ * Thread-safe.
  */
 final class SandboxChannel {
   private final long channelId;
   private final Map<String, TracedConsumer> consumersByTag = new LinkedHashMap<>();
   private final Map<Long, String> consumerTagsByDelivery = new HashMap<>();
+  private final Map<String, Integer> prefetchCountsByTag = new HashMap<>();
+
+  /** The limit of each consumer that is added from now on. */
   private int prefetchCount;
+
+  private int channelPrefetchCount;
+  private Executor executor = Runnable::run;
   private long lastDeliveryTag;
   private boolean handlerRunning;
   private boolean started;
@@ -34,12 +42,23 @@ final class SandboxChannel {
     this.channelId = channelId;
   }
 
-  synchronized void setPrefetchCount(int count) {
-    prefetchCount = count;
+  synchronized void setPrefetchCount(int count, boolean global) {
+    if (global) {
+      channelPrefetchCount = count;
+      notifyAll();
+    } else {
+      prefetchCount = count;
+    }
+  }
+
+  /** Runs the handlers on the threads that the application gave the channel's connection. */
+  synchronized void setExecutor(Executor consumerExecutor) {
+    executor = consumerExecutor;
   }
 
   synchronized void addConsumer(String tag, TracedConsumer consumer) {
     consumersByTag.put(tag, consumer);
+    prefetchCountsByTag.put(tag, prefetchCount);
     notifyAll();
     if (!started) {
       started = true;
@@ -49,6 +68,7 @@ final class SandboxChannel {
 
   synchronized void removeConsumer(String tag) {
     consumersByTag.remove(tag);
+    prefetchCountsByTag.remove(tag);
   }
 
   synchronized void removeDeliveries(Set<Long> deliveryTags) {
@@ -87,13 +107,7 @@ final class SandboxChannel {
       throws InterruptedException {
     while (true) {
       Map<String, TracedConsumer> ready = new LinkedHashMap<>(consumersByTag);
-      ready
-          .keySet()
-          .removeIf(
-              tag ->
-                  prefetchCount > 0
-                      && Collections.frequency(consumerTagsByDelivery.values(), tag)
-                          >= prefetchCount);
+      ready.keySet().removeIf(this::isAtLimit);
       if (!handlerRunning && !ready.isEmpty()) {
         return ready;
       }
@@ -101,16 +115,30 @@ final class SandboxChannel {
     }
   }
 
+  private boolean isAtLimit(String consumerTag) {
+    int ownLimit = prefetchCountsByTag.getOrDefault(consumerTag, 0);
+    return (channelPrefetchCount > 0 && consumerTagsByDelivery.size() >= channelPrefetchCount)
+        || (ownLimit > 0
+            && Collections.frequency(consumerTagsByDelivery.values(), consumerTag) >= ownLimit);
+  }
+
   private void deliverMessage(
       String consumerTag, TracedConsumer consumer, RabbitOperation delivery) {
     long deliveryTag;
+    Executor handlerExecutor;
     synchronized (this) {
+      handlerExecutor = executor;
       handlerRunning = true;
       deliveryTag = ++lastDeliveryTag;
       if (!consumer.isAutoAck()) {
         consumerTagsByDelivery.put(deliveryTag, consumerTag);
       }
     }
+    handlerExecutor.execute(() -> runHandler(consumerTag, consumer, deliveryTag, delivery));
+  }
+
+  private void runHandler(
+      String consumerTag, TracedConsumer consumer, long deliveryTag, RabbitOperation delivery) {
     RabbitMessage message = delivery.message();
     Envelope envelope =
         new Envelope(
