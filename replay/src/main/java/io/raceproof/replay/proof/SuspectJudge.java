@@ -60,7 +60,10 @@ final class SuspectJudge {
   }
 
   /** A search that found only invalid proofs refutes nothing. */
-  Verdict completeVerdict(Verdict searched) {
+  Verdict completeVerdict(Verdict searched) throws IOException {
+    if (searched.dismissesWitness()) {
+      reproduction.checkClearance();
+    }
     Verdict verdict =
         searched instanceof Verdict.Confirmed || rejections.isEmpty()
             ? searched
