@@ -165,7 +165,10 @@ final class ClearanceScenarios {
               if (client.get("seat:s1") != null) {
                 return "taken";
               }
-              client.increment("wallet:" + user, -40);
+              if (client.getNumber("wallet:" + user) < 40) {
+return "no funds";
+}
+client.increment("wallet:" + user, -40);
               if (client.compareAndSet("seat:s1", null, user)) {
                 return "booked";
               }

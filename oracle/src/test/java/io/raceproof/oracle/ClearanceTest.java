@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
@@ -64,6 +65,12 @@ class ClearanceTest {
             judgment ->
                 assertThat(((Judgment.Undecided) judgment).remedy())
                     .contains('"' + expectedGlob + '"'));
+  }
+
+  @Test
+  void reportsAFixedPriceThatARefusedRequestHasPaid() {
+    assertThat(ClearanceScenarios.createBooking("the loser stays debited", /* refunds= */ false).judgeAllInterleavings(false))
+        .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   private static boolean isCleared(Judgment judgment) {

@@ -1,5 +1,7 @@
 package io.raceproof.oracle.harm;
 
+import java.math.BigDecimal;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -87,6 +89,20 @@ public record AbandonedWrites(Comparison comparison) {
         .toList();
   }
 
+  /**
+   * Whether the actor changes the number by more than one, unless a serial order refuses it. A
+   * count of attempts advances by one, and a cost per attempt is also charged to refused requests.
+   */
+  private boolean paysFixedPrice(Cell cell, int actor) {
+    return Refusal.listAll(comparison).stream().anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered())
+        && comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring)
+        && comparison.getSoloRun(actor).findNumber(cell)
+            .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
+            .filter(step -> step.abs().compareTo(BigDecimal.ONE) > 0)
+            .isPresent()
+        && !comparison.getObserver().dependsOnClock(comparison.getSuspect().getSubject(), cell);
+  }
+
   private Optional<Violation> judgeCell(Cell cell, int actor) {
     Observation without =
         comparison.listReferences().stream()
@@ -133,8 +149,7 @@ public record AbandonedWrites(Comparison comparison) {
                     .findDecisionByNumber(List.of(number), /* withOwnProbes= */ true))
         .map(
             decision ->
-                results.carriesAmount(cell, actor)
-                        && new Healing(comparison).findRepair(cell).isEmpty()
+                (results.carriesAmount(cell, actor) || paysFixedPrice(cell, actor)) && new Healing(comparison).findRepair(cell).isEmpty()
                     ? violation.withConsequence(decision)
                     : doubtful);
   }

@@ -38,7 +38,7 @@ record OmittedRequests(ReplayPlan plan, Counterparts counterparts) {
   /** No key with the id can have existed before the request that issued it. */
   private boolean seesOmittedWrite(FollowUp followUp, Event command, Access access) {
     return findsValue(access)
-        && followUp.responseNames().keySet().stream()
+        && followUp.listIdNames().stream()
             .map(HttpFields.parseRequest(followUp.entry())::get)
             .filter(id -> containsId(access.resource(), id))
             .anyMatch(id -> !isWrittenByActor(access.resource(), id, command));

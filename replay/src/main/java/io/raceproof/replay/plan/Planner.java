@@ -88,6 +88,11 @@ public final class Planner {
         .or(() -> mayCopySource ? planPublishers() : Optional.empty());
   }
 
+  /** Plans the pair with the earlier requests that carry ids which their clients chose. */
+  public Optional<ReplayPlan> planChosenWorkflows() {
+    return new Workflows(recording, getContested()).findActorsByChosenIds(getRoot(first), getRoot(second)).map(this::createPlan);
+  }
+
   private boolean overwritesContestedKey(Event event) {
     return event.accesses().stream()
         .anyMatch(

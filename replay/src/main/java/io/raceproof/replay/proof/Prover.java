@@ -144,9 +144,7 @@ public final class Prover {
           int index = widerPlans.indexOf(plan);
           lastPlanSelector = variant -> listWiderPlans(variant, true).get(index);
           Verdict wider = provePlan(candidate, plan, rerunProof);
-          verdict =
-              VERDICT_PRECEDENCE.indexOf(wider.getClass())
-                      < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
+          verdict = appliesToWitness(wider, plan, rerunProof) && VERDICT_PRECEDENCE.indexOf(wider.getClass()) < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
                   ? wider
                   : verdict;
         }
@@ -162,6 +160,23 @@ public final class Prover {
     }
   }
 
+  /**
+   * Ids that clients chose may join requests that are no workflow, such as a view and a purchase.
+   * What the earlier ones leave then differs by design, so only the contested key and effects count.
+   */
+  private static boolean appliesToWitness(Verdict verdict, ReplayPlan plan, @Nullable Proof rerunProof) {
+    if (plan.actors().followUps().stream().allMatch(followUp -> followUp.chosenNames().isEmpty()) || verdict instanceof Verdict.Refuted) {
+      return true;
+    }
+    if (rerunProof != null) {
+      return rerunProof.actors().stream().anyMatch(actor -> actor.traceId() == plan.actors().roots().get(0).position().traceId());
+    }
+    return verdict instanceof Verdict.Confirmed confirmed
+        && Objects.requireNonNull(confirmed.proof().certificate()).differences().stream()
+            .anyMatch(difference -> difference.kind() == Certificate.Difference.Kind.EFFECT
+                || (difference.kind() == Certificate.Difference.Kind.KEY && plan.isContested(difference.name())));
+  }
+
   /** A delivery that is borrowed from the other actor may serialize the pair, and hide its harm. */
   private Optional<Verdict> provePublishers(
       Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
@@ -170,7 +185,7 @@ public final class Prover {
   }
 
   private static List<ReplayPlan> listWiderPlans(Planner planner, boolean withFurtherActors) {
-    List<ReplayPlan> plans = new ArrayList<>(planner.planWorkflows().stream().toList());
+    List<ReplayPlan> plans = new ArrayList<>(planner.planWorkflows().or(planner::planChosenWorkflows).stream().toList());
     if (withFurtherActors) {
       plans.addAll(planner.planFurtherActors());
     }
