@@ -75,8 +75,29 @@ public final class HarmOracle {
     raw.addReferences(Set.of());
     Judgment judgment = judgeCells(suspect, raw);
     return judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign
-        ? new HiddenDifferences(raw).findDoubt().orElse(judgment)
+        ? new HiddenDifferences(raw, createProver(suspect)).judgeDifference().orElse(judgment)
         : judgment;
+  }
+
+  private HiddenDifferences.Prover createProver(Subject.Suspect suspect) {
+    return new HiddenDifferences.Prover() {
+      @Override
+      public Judgment judgeViolation(Violation violation) {
+        return HarmOracle.this.judgeViolation(compareMasked(context, suspect), violation);
+      }
+
+      @Override
+      public Judgment judgeUnmasked(Set<Cell> cells) {
+        return judgeComparison(compareMasked(
+            new Context(context.trial(), context.declarations(), context.laboratory(), context.observer().withUnmaskedCells(cells)), suspect));
+      }
+    };
+  }
+
+  private static Comparison compareMasked(Context context, Subject.Suspect suspect) {
+    Comparison comparison = new Comparison(context, suspect, context.observer()::observeMasked);
+    comparison.addReferences(Set.of(Acceptance.REFUSED));
+    return comparison;
   }
 
   private Judgment judgeCells(Subject.Suspect suspect, Comparison raw) {
@@ -106,8 +127,7 @@ public final class HarmOracle {
   }
 
   private Judgment judgeNewOutcome(Subject.Suspect suspect) {
-    Comparison comparison = new Comparison(context, suspect, context.observer()::observeMasked);
-    comparison.addReferences(Set.of(Acceptance.REFUSED));
+Comparison comparison = compareMasked(context, suspect);
     Judgment judgment = judgeComparison(comparison);
     if (!(judgment instanceof Judgment.Harmful)) {
       judgmentsByOutcome.put(comparison.getSuspect(), judgment);

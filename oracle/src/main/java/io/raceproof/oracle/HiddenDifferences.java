@@ -1,5 +1,11 @@
 package io.raceproof.oracle;
 
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.oracle.outcome.Leaf;
+import java.util.Locale;
+import io.raceproof.oracle.anomaly.Edge;
+import java.util.Set;
+import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
@@ -27,8 +33,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param raw the comparison with nothing masked
  */
-record HiddenDifferences(Comparison raw) {
-  Optional<Judgment> findDoubt() {
+record HiddenDifferences(Comparison raw, Prover prover) {
+  /** The oracle's ways to prove a difference that the run's cells lack. */
+  interface Prover {
+    Judgment judgeViolation(Violation violation);
+
+    /** Judges the run again, with the generated values in {@code cells} as data. */
+    Judgment judgeUnmasked(Set<Cell> cells);
+  }
+
+  Optional<Judgment> judgeDifference() {
     return findUnsettledCall()
         .or(this::findSharedAnswer)
         .or(this::findLostReordering)
@@ -88,19 +102,28 @@ record HiddenDifferences(Comparison raw) {
                                 getAnswer(suspect, actor, name))
                             || rereadsCounter(actor))
             && pair.stream().anyMatch(raw.getGraph()::hasStaleRead)) {
-          return streamSharedCells()
-              .findFirst()
-              .map(
-                  cell ->
-                      judgeCell(
-                          cell,
-                          "Two clients are both given "
-                              + getAnswer(suspect, pair.get(0), name)
-                              + ", which no serial order gives twice"));
+          String value = Objects.requireNonNull(getAnswer(suspect, pair.get(0), name));
+          String difference = "Two clients are both given " + value + ", which no serial order gives twice";
+          Optional<Cell> taken = findTakenElement(value).filter(cell -> discardsElement(pair, name) && !isBookkeeping(cell));
+          return taken.map(cell -> proveDifference(Violation.Kind.SHARED_ANSWER, cell, difference))
+              .or(() -> streamSharedCells().findFirst().map(cell -> judgeProvable(Violation.Kind.SHARED_ANSWER, cell, difference)));
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Finds the element of a collection that holds {@code value} and that the run has removed. */
+  private Optional<Cell> findTakenElement(@Nullable String value) {
+    return streamSharedCells()
+        .filter(cell -> raw.getSuspect().getValue(cell) == null && !new Healing(raw).expiresInTime(cell)
+            && cell.element() != null && cell.element().equals(value))
+        .findFirst();
+  }
+
+  /** Whether an element that a serial order hands out is removed, and given to nobody. */
+  private boolean discardsElement(List<Integer> pair, String name) {
+    return raw.streamFullRuns().allMatch(serial -> pair.stream().allMatch(actor -> findTakenElement(getAnswer(serial, actor, name)).isPresent()));
   }
 
   /** Any other answer that shows both actors' work only reports the current state. */
@@ -168,9 +191,8 @@ record HiddenDifferences(Comparison raw) {
             && raw.streamFullRuns().allMatch(equal)
             && isGeneratedId(cell)
             && Stream.of(cell, copy).noneMatch(new Healing(raw)::expiresInTime)) {
-          return Optional.of(
-              judgeCell(
-                  isBookkeeping(copy) ? copy : cell,
+          Judgment unmasked = prover.judgeUnmasked(Set.of(cell, copy));
+          return Optional.of(!(unmasked instanceof Judgment.Harmless) ? unmasked : judgeCell( isBookkeeping(copy) ? copy : cell,
                   Phrases.describeCell(cell)
                       + " and "
                       + Phrases.describeCell(copy)
@@ -205,11 +227,26 @@ record HiddenDifferences(Comparison raw) {
         .findFirst()
         .map(
             cell ->
-                judgeCell(
-                    cell,
-                    "Each client is given a generated value of its own for "
+                judgeProvable(Violation.Kind.DOUBLE_WIN, cell, "Each client is given a generated value of its own for "
                         + Phrases.describeCell(cell)
                         + ", which a serial order creates once"));
+  }
+
+  private Judgment judgeProvable(Violation.Kind kind, Cell cell, String difference) {
+    if (raw.getContext().isBusiness(cell)) {
+      return proveDifference(kind, cell, difference);
+    }
+    return judgeCell(cell, difference) instanceof Judgment.Undecided question
+        ? new Judgment.Undecided(question.reason(), Remedies.declareCell(raw, cell))
+        : judgeCell(cell, difference);
+  }
+
+  private Judgment proveDifference(Violation.Kind kind, Cell cell, String difference) {
+    List<Edge> edges = raw.getGraph().findAntiDependencies(List.of(cell));
+    return prover.judgeViolation(
+        new Violation(kind, List.of(cell), edges,
+                Phrases.describeStaleRead(edges) + ", so " + difference.substring(0, 1).toLowerCase(Locale.ROOT) + difference.substring(1))
+            .withConsequence("Both clients are told that they hold what exists only once."));
   }
 
   private Judgment judgeCell(Cell cell, String difference) {
@@ -224,10 +261,14 @@ record HiddenDifferences(Comparison raw) {
     return raw.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING);
   }
 
-  private boolean isGeneratedId(Cell cell) {
+  /** A time, or the name of a thread or process, identifies nothing that a client holds. */
+private boolean isGeneratedId(Cell cell) {
     Subject subject = raw.getSuspect().getSubject();
     Observation masked = raw.getObserver().observeMasked(subject);
     return Objects.toString(masked.getValue(cell), "").contains(Tokens.NOISE)
+        && masked.getRepetition().finalState().findValue(cell.getKey()).stream()
+            .flatMap(value -> Leaf.listAll(value).stream())
+            .noneMatch(leaf -> leaf.field().equals(cell.resource().field()) && leaf.path().equals(cell.path()) && leaf.value().contains(Perturbation.PROCESS_ID_PREFIX))
         && !raw.getObserver().dependsOnClock(subject, cell);
   }
 

@@ -79,16 +79,7 @@ final class ClearanceScenarios {
                   client.increment("wallet:c1", 500);
                   return "credited";
                 }),
-        ModelScenario.createTwin("two copies keep different random references")
-            .withRequests(
-                "/renew?parcel=",
-                List.of("p1", "p1"),
-                (client, parcel) -> {
-                  String reference = createId(client);
-                  client.set("parcel:p1", reference);
-                  client.set("pickup:p1", reference);
-                  return "renewed";
-                }),
+        createRenewal(),
         ModelScenario.createTwin("a voucher yields two tickets and keeps one")
             .withValue("voucher:v1#redeemed", "no")
             .withRequests(
@@ -191,6 +182,26 @@ client.increment("wallet:" + user, -40);
               }
               return "ok";
             });
+  }
+
+  static ModelScenario createRenewal() {
+    return ModelScenario.createTwin("two copies keep different random references")
+            .withRequests("/renew?parcel=", List.of("p1", "p1"), (client, parcel) -> {
+              String reference = createId(client);
+              client.set("parcel:p1", reference);
+              client.set("pickup:p1", reference);
+              return "renewed";
+            });
+  }
+
+  static ModelScenario createGiftCards() {
+    return ModelScenario.createTwin("two buyers are given the first card of a list")
+        .withValue("pool:g1", "[\"A41\",\"B52\",\"C63\"]")
+        .withRequests("/buy?pool=g1&user=", USERS, (client, user) -> {
+          String card = client.get("pool:g1").substring(2, 5);
+          client.evaluate("pool:g1", "pop", cards -> "[" + cards.substring(7));
+          return "card=" + card;
+        });
   }
 
   private static String createId(ModelClient client) {

@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,10 +68,17 @@ class ClearanceTest {
                     .contains('"' + expectedGlob + '"'));
   }
 
-  @Test
-  void reportsAFixedPriceThatARefusedRequestHasPaid() {
-    assertThat(ClearanceScenarios.createBooking("the loser stays debited", /* refunds= */ false).judgeAllInterleavings(false))
-        .anyMatch(Judgment.Harmful.class::isInstance);
+  static Stream<ModelScenario> streamProvableRaces() {
+    return Stream.of(
+        ClearanceScenarios.createBooking("the loser stays debited", /* refunds= */ false),
+        ClearanceScenarios.createRenewal(),
+        ClearanceScenarios.createGiftCards());
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("streamProvableRaces")
+  void reportsWithoutADeclaration(ModelScenario scenario) {
+    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   private static boolean isCleared(Judgment judgment) {

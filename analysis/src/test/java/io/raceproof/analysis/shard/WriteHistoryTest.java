@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
@@ -37,6 +38,23 @@ class WriteHistoryTest {
     assertThat(history.runShard(20_000))
         .isNotEmpty()
         .allSatisfy(witness -> assertThat(witness.missingEvidence()).isEmpty());
+  }
+
+  @Test
+  void insertThatOvertookAnUncommittedOneIsRelated() {
+    AccessHistory history = new AccessHistory(64 << 20);
+    AccessHistory.Request slow = history.startRequest(1, 0);
+    AccessHistory.Request fast = history.startRequest(1, 200);
+    AccessHistory.Request relay = history.startRequest(1, 350);
+    List.of(slow, fast, relay).forEach(request -> request.derivedValues = true);
+    fast.addAccess(2, AccessType.APPEND, 210, ValueSummary.UNKNOWN, summarize("2"));
+    relay.addAccess(1, AccessType.READ, 360, summarize("1"), summarize("1"));
+    slow.addAccess(2, AccessType.APPEND, 600, ValueSummary.UNKNOWN, summarize("1"));
+
+    assertThat(history.runShard(20_000))
+        .filteredOn(witness -> witness.second().traceId() == slow.traceId)
+        .isNotEmpty()
+        .allSatisfy(witness -> assertThat(witness.relatedTraceIds()).contains(fast.traceId));
   }
 
   private static ValueSummary summarize(String value) {

@@ -48,6 +48,9 @@ public record Violation(
     STALE_INPUT(
         Harm.STALE_CHECK,
         "Decide by the result of one atomic update, or hold a lock from the read to the write."),
+    SHARED_ANSWER(
+        Harm.STALE_CHECK,
+        "Give the client the result of the atomic increment or removal, not that of a separate read."),
     REPEATED_EFFECT(
         Harm.DUPLICATE_EFFECT,
         "Claim the work atomically before the call, or send an idempotency key that is derived from the entity."),

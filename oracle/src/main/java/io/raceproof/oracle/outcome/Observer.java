@@ -41,7 +41,8 @@ public final class Observer {
   private final Map<Experiment, Optional<Observation>> rawObservations = new HashMap<>();
   private final Map<Experiment, Optional<Observation>> maskedObservations = new HashMap<>();
   private final MaskedValues maskedValues = new MaskedValues();
-  private @Nullable Set<Cell> unmaskedCells;
+  private final Set<Cell> dataCells = new HashSet<>();
+private @Nullable Set<Cell> unmaskedCells;
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
   public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
@@ -55,6 +56,13 @@ public final class Observer {
             findAccumulatedTtlKeys(trial, laboratory),
             trial.seed(),
             null);
+  }
+
+  /** Returns an observer for which {@code cells} are data, although they change in a repetition. */
+  public Observer withUnmaskedCells(Set<Cell> cells) {
+    Observer observer = new Observer(trial, laboratory, rawSettings.declarations());
+    observer.dataCells.addAll(cells);
+    return observer;
   }
 
   public Observation observeSeed() {
@@ -103,6 +111,7 @@ public final class Observer {
   private Observation maskRun(Experiment experiment, Run run) {
     if (unmaskedCells == null) {
       unmaskedCells = new HashSet<>(getCounterShifts().keySet());
+unmaskedCells.addAll(dataCells);
       for (List<Integer> order : trial.listExtremeOrders()) {
         unmaskedCells.addAll(findDependentCells(new Subject.Serial(order)));
       }
