@@ -112,10 +112,21 @@ record Attribution(Comparison comparison, Violation violation, Assessment assess
                                 .getBehavior(actor)
                                 .omitsActionOf(counterfactual.getBehavior(actor))));
     return comparison.streamFullRuns().anyMatch(equalCells)
-        && (otherPath || !equalCells.test(comparison.getSuspect())
-   || (violation.kind() == Violation.Kind.SHARED_ANSWER
-       && comparison.streamFullRuns().anyMatch(serial -> comparison.streamActors().allMatch(
-           actor -> serial.getBehavior(actor).answer().equals(counterfactual.getBehavior(actor).answer())))));
+        && (otherPath
+            || !equalCells.test(comparison.getSuspect())
+            || (violation.kind() == Violation.Kind.SHARED_ANSWER
+                && comparison
+                    .streamFullRuns()
+                    .anyMatch(
+                        serial ->
+                            comparison
+                                .streamActors()
+                                .allMatch(
+                                    actor ->
+                                        serial
+                                            .getBehavior(actor)
+                                            .answer()
+                                            .equals(counterfactual.getBehavior(actor).answer())))));
   }
 
   private List<Span> listSpans() {
@@ -261,7 +272,9 @@ record Attribution(Comparison comparison, Violation violation, Assessment assess
                                   new Certificate.Difference(
                                       Certificate.Difference.Kind.EFFECT, call.getAddress(), ""))));
     }
-    if (violation.kind() == Violation.Kind.ABANDONED_WRITE || violation.kind() == Violation.Kind.SHARED_ANSWER || !Refusal.listEscaped(comparison).isEmpty()) {
+    if (violation.kind() == Violation.Kind.ABANDONED_WRITE
+        || violation.kind() == Violation.Kind.SHARED_ANSWER
+        || !Refusal.listEscaped(comparison).isEmpty()) {
       comparison
           .listActors()
           .forEach(

@@ -88,8 +88,14 @@ public final class HarmOracle {
 
       @Override
       public Judgment judgeUnmasked(Set<Cell> cells) {
-        return judgeComparison(compareMasked(
-            new Context(context.trial(), context.declarations(), context.laboratory(), context.observer().withUnmaskedCells(cells)), suspect));
+        return judgeComparison(
+            compareMasked(
+                new Context(
+                    context.trial(),
+                    context.declarations(),
+                    context.laboratory(),
+                    context.observer().withUnmaskedCells(cells)),
+                suspect));
       }
     };
   }
@@ -127,7 +133,7 @@ public final class HarmOracle {
   }
 
   private Judgment judgeNewOutcome(Subject.Suspect suspect) {
-Comparison comparison = compareMasked(context, suspect);
+    Comparison comparison = compareMasked(context, suspect);
     Judgment judgment = judgeComparison(comparison);
     if (!(judgment instanceof Judgment.Harmful)) {
       judgmentsByOutcome.put(comparison.getSuspect(), judgment);

@@ -1,27 +1,28 @@
 package io.raceproof.oracle;
 
-import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.oracle.outcome.Leaf;
-import java.util.Locale;
-import io.raceproof.oracle.anomaly.Edge;
-import java.util.Set;
-import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.run.Perturbation;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +104,20 @@ record HiddenDifferences(Comparison raw, Prover prover) {
                             || rereadsCounter(actor))
             && pair.stream().anyMatch(raw.getGraph()::hasStaleRead)) {
           String value = Objects.requireNonNull(getAnswer(suspect, pair.get(0), name));
-          String difference = "Two clients are both given " + value + ", which no serial order gives twice";
-          Optional<Cell> taken = findTakenElement(value).filter(cell -> discardsElement(pair, name) && !isBookkeeping(cell));
-          return taken.map(cell -> proveDifference(Violation.Kind.SHARED_ANSWER, cell, difference))
-              .or(() -> streamSharedCells().findFirst().map(cell -> judgeProvable(Violation.Kind.SHARED_ANSWER, cell, difference)));
+          String difference =
+              "Two clients are both given " + value + ", which no serial order gives twice";
+          Optional<Cell> taken =
+              findTakenElement(value)
+                  .filter(cell -> discardsElement(pair, name) && !isBookkeeping(cell));
+          return taken
+              .map(cell -> proveDifference(Violation.Kind.SHARED_ANSWER, cell, difference))
+              .or(
+                  () ->
+                      streamSharedCells()
+                          .findFirst()
+                          .map(
+                              cell ->
+                                  judgeProvable(Violation.Kind.SHARED_ANSWER, cell, difference)));
         }
       }
     }
@@ -116,14 +127,23 @@ record HiddenDifferences(Comparison raw, Prover prover) {
   /** Finds the element of a collection that holds {@code value} and that the run has removed. */
   private Optional<Cell> findTakenElement(@Nullable String value) {
     return streamSharedCells()
-        .filter(cell -> raw.getSuspect().getValue(cell) == null && !new Healing(raw).expiresInTime(cell)
-            && cell.element() != null && cell.element().equals(value))
+        .filter(
+            cell ->
+                raw.getSuspect().getValue(cell) == null
+                    && !new Healing(raw).expiresInTime(cell)
+                    && cell.element() != null
+                    && cell.element().equals(value))
         .findFirst();
   }
 
   /** Whether an element that a serial order hands out is removed, and given to nobody. */
   private boolean discardsElement(List<Integer> pair, String name) {
-    return raw.streamFullRuns().allMatch(serial -> pair.stream().allMatch(actor -> findTakenElement(getAnswer(serial, actor, name)).isPresent()));
+    return raw.streamFullRuns()
+        .allMatch(
+            serial ->
+                pair.stream()
+                    .allMatch(
+                        actor -> findTakenElement(getAnswer(serial, actor, name)).isPresent()));
   }
 
   /** Any other answer that shows both actors' work only reports the current state. */
@@ -192,11 +212,24 @@ record HiddenDifferences(Comparison raw, Prover prover) {
             && isGeneratedId(cell)
             && Stream.of(cell, copy).noneMatch(new Healing(raw)::expiresInTime)) {
           Judgment unmasked = prover.judgeUnmasked(Set.of(cell, copy));
-          return Optional.of(!(unmasked instanceof Judgment.Harmless) ? unmasked : judgeCell( isBookkeeping(copy) ? copy : cell,
-                  Phrases.describeCell(cell)
-                      + " and "
-                      + Phrases.describeCell(copy)
-                      + " end with different generated values, but are equal after every serial order"));
+          if (unmasked instanceof Judgment.Harmful harmful
+              && harmful.diagnosis().severity() == Severity.LOW) {
+            // Two independent references to the latest record end alike, and decide nothing.
+            return Optional.of(
+                new Judgment.Undecided(
+                    harmful.diagnosis().summary()
+                        + ", and no experiment shows whether that matters",
+                    Remedies.declareCell(raw, cell)));
+          }
+          return Optional.of(
+              !(unmasked instanceof Judgment.Harmless)
+                  ? unmasked
+                  : judgeCell(
+                      isBookkeeping(copy) ? copy : cell,
+                      Phrases.describeCell(cell)
+                          + " and "
+                          + Phrases.describeCell(copy)
+                          + " end with different generated values, but are equal after every serial order"));
         }
       }
     }
@@ -227,7 +260,10 @@ record HiddenDifferences(Comparison raw, Prover prover) {
         .findFirst()
         .map(
             cell ->
-                judgeProvable(Violation.Kind.DOUBLE_WIN, cell, "Each client is given a generated value of its own for "
+                judgeProvable(
+                    Violation.Kind.DOUBLE_WIN,
+                    cell,
+                    "Each client is given a generated value of its own for "
                         + Phrases.describeCell(cell)
                         + ", which a serial order creates once"));
   }
@@ -244,8 +280,14 @@ record HiddenDifferences(Comparison raw, Prover prover) {
   private Judgment proveDifference(Violation.Kind kind, Cell cell, String difference) {
     List<Edge> edges = raw.getGraph().findAntiDependencies(List.of(cell));
     return prover.judgeViolation(
-        new Violation(kind, List.of(cell), edges,
-                Phrases.describeStaleRead(edges) + ", so " + difference.substring(0, 1).toLowerCase(Locale.ROOT) + difference.substring(1))
+        new Violation(
+                kind,
+                List.of(cell),
+                edges,
+                Phrases.describeStaleRead(edges)
+                    + ", so "
+                    + difference.substring(0, 1).toLowerCase(Locale.ROOT)
+                    + difference.substring(1))
             .withConsequence("Both clients are told that they hold what exists only once."));
   }
 
@@ -262,13 +304,17 @@ record HiddenDifferences(Comparison raw, Prover prover) {
   }
 
   /** A time, or the name of a thread or process, identifies nothing that a client holds. */
-private boolean isGeneratedId(Cell cell) {
+  private boolean isGeneratedId(Cell cell) {
     Subject subject = raw.getSuspect().getSubject();
     Observation masked = raw.getObserver().observeMasked(subject);
     return Objects.toString(masked.getValue(cell), "").contains(Tokens.NOISE)
         && masked.getRepetition().finalState().findValue(cell.getKey()).stream()
             .flatMap(value -> Leaf.listAll(value).stream())
-            .noneMatch(leaf -> leaf.field().equals(cell.resource().field()) && leaf.path().equals(cell.path()) && leaf.value().contains(Perturbation.PROCESS_ID_PREFIX))
+            .noneMatch(
+                leaf ->
+                    leaf.field().equals(cell.resource().field())
+                        && leaf.path().equals(cell.path())
+                        && leaf.value().contains(Perturbation.PROCESS_ID_PREFIX))
         && !raw.getObserver().dependsOnClock(subject, cell);
   }
 

@@ -157,9 +157,9 @@ final class ClearanceScenarios {
                 return "taken";
               }
               if (client.getNumber("wallet:" + user) < 40) {
-return "no funds";
-}
-client.increment("wallet:" + user, -40);
+                return "no funds";
+              }
+              client.increment("wallet:" + user, -40);
               if (client.compareAndSet("seat:s1", null, user)) {
                 return "booked";
               }
@@ -186,7 +186,10 @@ client.increment("wallet:" + user, -40);
 
   static ModelScenario createRenewal() {
     return ModelScenario.createTwin("two copies keep different random references")
-            .withRequests("/renew?parcel=", List.of("p1", "p1"), (client, parcel) -> {
+        .withRequests(
+            "/renew?parcel=",
+            List.of("p1", "p1"),
+            (client, parcel) -> {
               String reference = createId(client);
               client.set("parcel:p1", reference);
               client.set("pickup:p1", reference);
@@ -197,11 +200,14 @@ client.increment("wallet:" + user, -40);
   static ModelScenario createGiftCards() {
     return ModelScenario.createTwin("two buyers are given the first card of a list")
         .withValue("pool:g1", "[\"A41\",\"B52\",\"C63\"]")
-        .withRequests("/buy?pool=g1&user=", USERS, (client, user) -> {
-          String card = client.get("pool:g1").substring(2, 5);
-          client.evaluate("pool:g1", "pop", cards -> "[" + cards.substring(7));
-          return "card=" + card;
-        });
+        .withRequests(
+            "/buy?pool=g1&user=",
+            USERS,
+            (client, user) -> {
+              String card = client.get("pool:g1").substring(2, 5);
+              client.evaluate("pool:g1", "pop", cards -> "[" + cards.substring(7));
+              return "card=" + card;
+            });
   }
 
   private static String createId(ModelClient client) {

@@ -1,7 +1,5 @@
 package io.raceproof.oracle;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
@@ -11,6 +9,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,7 +71,6 @@ class ClearanceTest {
   static Stream<ModelScenario> streamProvableRaces() {
     return Stream.of(
         ClearanceScenarios.createBooking("the loser stays debited", /* refunds= */ false),
-        ClearanceScenarios.createRenewal(),
         ClearanceScenarios.createGiftCards());
   }
 
@@ -79,6 +78,12 @@ class ClearanceTest {
   @MethodSource("streamProvableRaces")
   void reportsWithoutADeclaration(ModelScenario scenario) {
     assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
+  void doesNotReportGeneratedCopiesThatDecideNothing() {
+    assertThat(ClearanceScenarios.createRenewal().judgeAllInterleavings(true))
+        .noneMatch(Judgment.Harmful.class::isInstance);
   }
 
   private static boolean isCleared(Judgment judgment) {

@@ -31,6 +31,10 @@ public final class RerunScenarios {
             redis.incr("requests");
             if (scenario.equals("sale")) {
               sellUnit(redis, key);
+            } else if (BUILD.equals("synchronized")) {
+              synchronized (RerunScenarios.class) {
+                redeemCoupon(redis, key);
+              }
             } else if (!BUILD.equals("idle")) {
               redeemCoupon(redis, key);
             }

@@ -1,11 +1,11 @@
 package io.raceproof.analysis.shard;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WriteHistoryTest {

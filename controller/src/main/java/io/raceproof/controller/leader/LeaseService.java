@@ -49,8 +49,9 @@ final class LeaseService implements ReplayQueue {
       Job job,
       @Nullable StoredBundle report,
       Map<String, String> deployedDigests,
-      List<Long> reportedProofs) {
-    static LeasedJob of(ControllerState state, Job job) {
+      List<Long> reportedProofs,
+      Map<String, Duration> downtimes) {
+    static LeasedJob of(ControllerState state, Job job, Instant now) {
       return new LeasedJob(
           job,
           state
@@ -59,7 +60,8 @@ final class LeaseService implements ReplayQueue {
               .map(report -> new StoredBundle(report.toFinding(), report))
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
-          listReportedProofs(state, job));
+          listReportedProofs(state, job),
+          state.getRoster().getDowntimes(now));
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
@@ -68,7 +70,8 @@ final class LeaseService implements ReplayQueue {
           Bytes.wrap(access.readBlob(job.candidate())),
           report == null ? null : report.readBundle(access),
           deployedDigests,
-          reportedProofs);
+          reportedProofs,
+          downtimes);
     }
   }
 
@@ -97,7 +100,7 @@ final class LeaseService implements ReplayQueue {
                 return Optional.empty();
               }
               leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
-              LeasedJob lease = LeasedJob.of(state, job);
+              LeasedJob lease = LeasedJob.of(state, job, now);
               sentProofs
                   .computeIfAbsent(job.id(), unused -> new HashSet<>())
                   .addAll(lease.reportedProofs());

@@ -31,7 +31,14 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean proofL
               + "; it has a bundle again once its race recurs");
     }
     return new Bundle(
-        finding, readValue(access, summary.candidate(), Candidate.class), readProof(access));
+        finding,
+        readValue(access, summary.candidate(), Candidate.class),
+        readProof(access),
+        access.callLocked(
+            state ->
+                summary.services().stream()
+                    .filter(state.getRoster()::hasSeveralInstances)
+                    .toList()));
   }
 
   private static <T> T readValue(StateAccess access, BlobId id, Class<T> type) throws IOException {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.EventCounts;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -64,6 +66,31 @@ public final class Roster {
         .forEach(
             emitter -> digests.put(emitter.origin().service(), emitter.origin().buildDigest()));
     return digests;
+  }
+
+  public boolean hasSeveralInstances(String service) {
+    return listEntries().stream()
+            .filter(
+                entry ->
+                    entry.getState() == RosterEntry.State.LIVE
+                        && entry.registration().origin().service().equals(service))
+            .count()
+        > 1;
+  }
+
+  /** Returns, for each listed service, how long it has had no live emitter at {@code now}. */
+  public Map<String, Duration> getDowntimes(Instant now) {
+    Map<String, Duration> downtimes = new HashMap<>();
+    for (RosterEntry entry : listEntries()) {
+      Retirement retirement = entry.retirement();
+      downtimes.merge(
+          entry.registration().origin().service(),
+          retirement == null
+              ? Duration.ZERO
+              : Duration.of(EpochMicros.of(now) - retirement.atMicros(), ChronoUnit.MICROS),
+          BinaryOperator.minBy(Comparator.naturalOrder()));
+    }
+    return downtimes;
   }
 
   public Optional<RosterEntry> findEntry(long emitterId) {

@@ -1,7 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import java.math.BigDecimal;
-import io.raceproof.protocol.run.StoreState;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -15,6 +13,8 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -94,9 +94,12 @@ public record AbandonedWrites(Comparison comparison) {
    * count of attempts advances by one, and a cost per attempt is also charged to refused requests.
    */
   private boolean paysFixedPrice(Cell cell, int actor) {
-    return Refusal.listAll(comparison).stream().anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered())
+    return Refusal.listAll(comparison).stream()
+            .anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered())
         && comparison.streamEntries(cell).noneMatch(StoreState.Entry::expiring)
-        && comparison.getSoloRun(actor).findNumber(cell)
+        && comparison
+            .getSoloRun(actor)
+            .findNumber(cell)
             .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
             .filter(step -> step.abs().compareTo(BigDecimal.ONE) > 0)
             .isPresent()
@@ -149,7 +152,8 @@ public record AbandonedWrites(Comparison comparison) {
                     .findDecisionByNumber(List.of(number), /* withOwnProbes= */ true))
         .map(
             decision ->
-                (results.carriesAmount(cell, actor) || paysFixedPrice(cell, actor)) && new Healing(comparison).findRepair(cell).isEmpty()
+                (results.carriesAmount(cell, actor) || paysFixedPrice(cell, actor))
+                        && new Healing(comparison).findRepair(cell).isEmpty()
                     ? violation.withConsequence(decision)
                     : doubtful);
   }

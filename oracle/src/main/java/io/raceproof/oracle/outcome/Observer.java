@@ -42,7 +42,7 @@ public final class Observer {
   private final Map<Experiment, Optional<Observation>> maskedObservations = new HashMap<>();
   private final MaskedValues maskedValues = new MaskedValues();
   private final Set<Cell> dataCells = new HashSet<>();
-private @Nullable Set<Cell> unmaskedCells;
+  private @Nullable Set<Cell> unmaskedCells;
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
   public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
@@ -111,7 +111,7 @@ private @Nullable Set<Cell> unmaskedCells;
   private Observation maskRun(Experiment experiment, Run run) {
     if (unmaskedCells == null) {
       unmaskedCells = new HashSet<>(getCounterShifts().keySet());
-unmaskedCells.addAll(dataCells);
+      unmaskedCells.addAll(dataCells);
       for (List<Integer> order : trial.listExtremeOrders()) {
         unmaskedCells.addAll(findDependentCells(new Subject.Serial(order)));
       }

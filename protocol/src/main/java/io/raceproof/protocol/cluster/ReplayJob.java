@@ -1,9 +1,13 @@
 package io.raceproof.protocol.cluster;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,20 +20,37 @@ import org.jspecify.annotations.Nullable;
  * @param bundle if not null, the job reruns this bundle on the catalog's current builds
  * @param deployedDigests for a kept candidate, the builds that production now runs, by service
  * @param reportedProofs the hashes of the proofs that the controller would not store again
+ * @param downtimes by service, how long it has had no instance; a service that ended long ago is
+ *     absent. Null if unknown, as from a controller of an earlier release
  */
 public record ReplayJob(
     long jobId,
     Bytes compressedCandidate,
     @Nullable Bundle bundle,
     Map<String, String> deployedDigests,
-    List<Long> reportedProofs) {
-
+    List<Long> reportedProofs,
+    @Nullable Map<String, Duration> downtimes) {
   public ReplayJob {
     reportedProofs = Objects.requireNonNullElse(reportedProofs, List.of());
   }
 
   public ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
-    this(jobId, compressedCandidate, bundle, Map.of(), List.of());
+    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), null);
+  }
+
+  /** Whether {@code example} is a job of a service that has not run within {@code maxStaleness}. */
+  public boolean isStoppedJob(Trace example, Duration maxStaleness) {
+    return downtimes != null
+        && example
+            .findRootEntry()
+            .filter(root -> root.operation().protocol() == Protocol.JOB)
+            .filter(
+                root ->
+                    downtimes
+                            .getOrDefault(root.origin().service(), ChronoUnit.FOREVER.getDuration())
+                            .compareTo(maxStaleness)
+                        > 0)
+            .isPresent();
   }
 
   public Candidate decodeCandidate() {

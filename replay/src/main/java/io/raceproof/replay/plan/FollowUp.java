@@ -1,16 +1,16 @@
 package io.raceproof.replay.plan;
 
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.List;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.SandboxException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * A request that carries an id under which an earlier request created a record, such as the
- * payment of an order.
+ * A request that carries an id under which an earlier request created a record, such as the payment
+ * of an order.
  *
  * @param predecessor the root entry of that earlier request
  * @param creation the predecessor's write of a record that {@code entry} uses
@@ -20,8 +20,13 @@ import java.util.Optional;
  *     sent with the predecessor
  */
 public record FollowUp(
-    Event entry, Event predecessor, Event creation, Map<String, String> responseNames, Set<String> chosenNames) {
-  public FollowUp(Event entry, Event predecessor, Event creation, Map<String, String> responseNames) {
+    Event entry,
+    Event predecessor,
+    Event creation,
+    Map<String, String> responseNames,
+    Set<String> chosenNames) {
+  public FollowUp(
+      Event entry, Event predecessor, Event creation, Map<String, String> responseNames) {
     this(entry, predecessor, creation, responseNames, Set.of());
   }
 

@@ -90,7 +90,9 @@ public final class Planner {
 
   /** Plans the pair with the earlier requests that carry ids which their clients chose. */
   public Optional<ReplayPlan> planChosenWorkflows() {
-    return new Workflows(recording, getContested()).findActorsByChosenIds(getRoot(first), getRoot(second)).map(this::createPlan);
+    return new Workflows(recording, getContested())
+        .findActorsByChosenIds(getRoot(first), getRoot(second))
+        .map(this::createPlan);
   }
 
   private boolean overwritesContestedKey(Event event) {

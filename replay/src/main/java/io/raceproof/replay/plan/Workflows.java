@@ -1,11 +1,11 @@
 package io.raceproof.replay.plan;
 
-import java.util.Collection;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,8 @@ record Workflows(Recording recording, Resource contested) {
     List<Event> first = recording.listPublishers(firstRoot);
     List<Event> second = recording.listPublishers(secondRoot);
     List<Workflow> workflows =
-        Stream.of(findClientWorkflow(first, second, false), findClientWorkflow(second, first, false))
+        Stream.of(
+                findClientWorkflow(first, second, false), findClientWorkflow(second, first, false))
             .flatMap(Optional::stream)
             .toList();
     if (workflows.size() < 2) {
@@ -53,7 +54,10 @@ record Workflows(Recording recording, Resource contested) {
     List<Event> first = recording.listPublishers(firstRoot);
     List<Event> second = recording.listPublishers(secondRoot);
     return findClientWorkflow(first, second, true)
-        .flatMap(one -> findClientWorkflow(second, first, true).flatMap(other -> createActors(List.of(one, other))));
+        .flatMap(
+            one ->
+                findClientWorkflow(second, first, true)
+                    .flatMap(other -> createActors(List.of(one, other))));
   }
 
   /** As {@link #findActors}, but starts each side at its first publisher, whatever that read. */
@@ -114,7 +118,8 @@ record Workflows(Recording recording, Resource contested) {
             access -> access.type() == AccessType.READ && access.resource().overlaps(contested));
   }
 
-  private Optional<Workflow> findClientWorkflow(List<Event> roots, List<Event> otherRoots, boolean byChosenId) {
+  private Optional<Workflow> findClientWorkflow(
+      List<Event> roots, List<Event> otherRoots, boolean byChosenId) {
     return recording
         .streamEvents()
         .filter(this::isCheck)
@@ -134,9 +139,9 @@ record Workflows(Recording recording, Resource contested) {
   /**
    * Two requests are one client's if a value first appears in one's response and returns in the
    * other, and the first writes a record that the second uses. Neither the value nor the record may
-   * be shared with the other side of the witness, as a product's id is. With {@code byChosenId}
- * the value is in both requests instead, and names the record.
- */
+   * be shared with the other side of the witness, as a product's id is. With {@code byChosenId} the
+   * value is in both requests instead, and names the record.
+   */
   private Optional<FollowUp> findFollowUp(
       Event predecessor, List<Event> roots, List<Event> otherRoots, boolean byChosenId) {
     Event entry = roots.get(roots.size() - 1);
@@ -176,20 +181,37 @@ record Workflows(Recording recording, Resource contested) {
                     .findRoot(write)
                     .filter(root -> recording.listPublishers(root).contains(predecessor))
                     .isPresent())
-        .map(creation -> byChosenId
-            ? new FollowUp(entry, predecessor, creation, Map.of(), findChosenNames(entry, otherEntry, predecessor, creation))
-            : new FollowUp(entry, predecessor, creation, responseNames))
+        .map(
+            creation ->
+                byChosenId
+                    ? new FollowUp(
+                        entry,
+                        predecessor,
+                        creation,
+                        Map.of(),
+                        findChosenNames(entry, otherEntry, predecessor, creation))
+                    : new FollowUp(entry, predecessor, creation, responseNames))
         .filter(followUp -> !followUp.listIdNames().isEmpty())
         .findFirst();
   }
 
-  private static Set<String> findChosenNames(Event entry, Event otherEntry, Event predecessor, Event creation) {
+  private static Set<String> findChosenNames(
+      Event entry, Event otherEntry, Event predecessor, Event creation) {
     Collection<String> sent = HttpFields.parseRequest(predecessor).values();
     Collection<String> shared = HttpFields.parseRequest(otherEntry).values();
     return HttpFields.parseRequest(entry).entrySet().stream()
-        .filter(field -> !field.getValue().isEmpty() && sent.contains(field.getValue()) && !shared.contains(field.getValue())
-            && creation.accesses().stream().anyMatch(access -> access.type().isWrite()
-                && Tokens.matchWords(List.of(field.getValue())).matcher(access.resource().key()).find()))
+        .filter(
+            field ->
+                !field.getValue().isEmpty()
+                    && sent.contains(field.getValue())
+                    && !shared.contains(field.getValue())
+                    && creation.accesses().stream()
+                        .anyMatch(
+                            access ->
+                                access.type().isWrite()
+                                    && Tokens.matchWords(List.of(field.getValue()))
+                                        .matcher(access.resource().key())
+                                        .find()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

@@ -151,7 +151,10 @@ final class Exploration {
       RunResult suspect = runner.execute(schedule);
       search.addResult(schedule, suspect);
       operationCount += suspect.operations().size();
-      clearance.addRun(suspect.run());
+      if (suspect.feasible()) {
+        // No other run is judged, so no other is evidence.
+        clearance.addRun(suspect.run());
+      }
       if (serialDoubt != null) {
         if (!suspect.isSerialPair()) {
           clearance.addDoubt(serialDoubt);

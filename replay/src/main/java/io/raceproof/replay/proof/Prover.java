@@ -118,7 +118,31 @@ public final class Prover {
             .applyTo(candidate)
             .map(moved -> prove(moved, bundle.proof(), withThirdActor))
             .orElse(verdict)
-        : verdict;
+        : findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor).orElse(verdict);
+  }
+
+  /**
+   * A lock in memory fixes a race only while both requests reach one instance. Routing may ensure
+   * that, so a harm on two instances is a doubt and no proof.
+   */
+  private Optional<Verdict> findDoubtOnReplicas(
+      Bundle bundle, Candidate candidate, Verdict verdict, boolean withThirdActor) {
+    if (!verdict.dismissesWitness()) {
+      return Optional.empty();
+    }
+    return new Planner(candidate, declarations, testbed::canStartService)
+        .planPair()
+        .flatMap(pair -> SecondInstance.moveRequest(candidate, pair, bundle.replicatedServices()))
+        .map(moved -> prove(moved, bundle.proof(), withThirdActor))
+        .filter(replicated -> !replicated.dismissesWitness())
+        .map(
+            replicated ->
+                replicated instanceof Verdict.Confirmed
+                    ? new Verdict.Inconclusive(
+                        "The harm is gone in one instance, but production runs several, and in two: "
+                            + replicated.describeReason(),
+                        "guard the data in the store or, if routing always sends these requests to one instance, delete the report")
+                    : replicated);
   }
 
   private Verdict prove(Candidate candidate, @Nullable Proof rerunProof, boolean withThirdActor) {
@@ -144,7 +168,10 @@ public final class Prover {
           int index = widerPlans.indexOf(plan);
           lastPlanSelector = variant -> listWiderPlans(variant, true).get(index);
           Verdict wider = provePlan(candidate, plan, rerunProof);
-          verdict = appliesToWitness(wider, plan, rerunProof) && VERDICT_PRECEDENCE.indexOf(wider.getClass()) < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
+          verdict =
+              appliesToWitness(wider, plan, rerunProof)
+                      && VERDICT_PRECEDENCE.indexOf(wider.getClass())
+                          < VERDICT_PRECEDENCE.indexOf(verdict.getClass())
                   ? wider
                   : verdict;
         }
@@ -162,19 +189,26 @@ public final class Prover {
 
   /**
    * Ids that clients chose may join requests that are no workflow, such as a view and a purchase.
-   * What the earlier ones leave then differs by design, so only the contested key and effects count.
+   * What the earlier ones leave then differs by design, so only the contested key and effects
+   * count.
    */
-  private static boolean appliesToWitness(Verdict verdict, ReplayPlan plan, @Nullable Proof rerunProof) {
-    if (plan.actors().followUps().stream().allMatch(followUp -> followUp.chosenNames().isEmpty()) || verdict instanceof Verdict.Refuted) {
+  private static boolean appliesToWitness(
+      Verdict verdict, ReplayPlan plan, @Nullable Proof rerunProof) {
+    if (plan.actors().followUps().stream().allMatch(followUp -> followUp.chosenNames().isEmpty())
+        || verdict instanceof Verdict.Refuted) {
       return true;
     }
     if (rerunProof != null) {
-      return rerunProof.actors().stream().anyMatch(actor -> actor.traceId() == plan.actors().roots().get(0).position().traceId());
+      return rerunProof.actors().stream()
+          .anyMatch(actor -> actor.traceId() == plan.actors().roots().get(0).position().traceId());
     }
     return verdict instanceof Verdict.Confirmed confirmed
         && Objects.requireNonNull(confirmed.proof().certificate()).differences().stream()
-            .anyMatch(difference -> difference.kind() == Certificate.Difference.Kind.EFFECT
-                || (difference.kind() == Certificate.Difference.Kind.KEY && plan.isContested(difference.name())));
+            .anyMatch(
+                difference ->
+                    difference.kind() == Certificate.Difference.Kind.EFFECT
+                        || (difference.kind() == Certificate.Difference.Kind.KEY
+                            && plan.isContested(difference.name())));
   }
 
   /** A delivery that is borrowed from the other actor may serialize the pair, and hide its harm. */
@@ -185,7 +219,8 @@ public final class Prover {
   }
 
   private static List<ReplayPlan> listWiderPlans(Planner planner, boolean withFurtherActors) {
-    List<ReplayPlan> plans = new ArrayList<>(planner.planWorkflows().or(planner::planChosenWorkflows).stream().toList());
+    List<ReplayPlan> plans =
+        new ArrayList<>(planner.planWorkflows().or(planner::planChosenWorkflows).stream().toList());
     if (withFurtherActors) {
       plans.addAll(planner.planFurtherActors());
     }

@@ -4,6 +4,7 @@ import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.witness.ConsultedReaders;
@@ -28,7 +29,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,12 +55,19 @@ public final class CollectorReaders implements ReaderSource {
 
   private final CollectorDirectory collectors;
   private final Executor threads;
+  private final Predicate<Trace> obsolete;
   private final Map<Set<Resource>, ReaderExamples> answers = new LinkedHashMap<>();
   private final Set<Resource> consultedKeys = new LinkedHashSet<>();
   private final Map<Long, Integer> ranksBySite = new TreeMap<>();
   private @Nullable IOException lookupFailure;
 
   public CollectorReaders(CollectorDirectory collectors, Executor threads) {
+    this(collectors, threads, example -> false);
+  }
+
+  /** Omits the examples that are {@code obsolete}, because production no longer runs their code. */
+  CollectorReaders(CollectorDirectory collectors, Executor threads, Predicate<Trace> obsolete) {
+    this.obsolete = obsolete;
     this.collectors = collectors;
     this.threads = threads;
   }
@@ -70,6 +80,23 @@ public final class CollectorReaders implements ReaderSource {
         .computeIfAbsent(
             Set.copyOf(keys), unused -> new ReaderExamples(keys, fetchTraces(wholeKeys)))
         .traces();
+  }
+
+  /**
+   * Returns the source for a rerun: a proof's {@code examples}, and then the readers, repair jobs
+   * and start-up replies that production has gained since.
+   */
+  ReaderSource addTo(List<ReaderExamples> examples) {
+    ReaderSource stored = ReaderExamples.toSource(examples);
+    return keys -> {
+      boolean startup = keys.stream().anyMatch(key -> key.store().equals(StartupCalls.STORE));
+      Map<Long, Trace> traces = new LinkedHashMap<>();
+      Stream.concat(
+              stored.findReaders(keys).stream().filter(trace -> startup || !obsolete.test(trace)),
+              findReaders(keys).stream())
+          .forEach(trace -> traces.putIfAbsent(trace.traceId(), trace));
+      return List.copyOf(traces.values());
+    };
   }
 
   /** Throws the cause of the last failed lookup, if there was one. */
@@ -169,7 +196,9 @@ public final class CollectorReaders implements ReaderSource {
           if (example.isEmpty()) {
             continue;
           }
-          example.forEach(trace -> traces.putIfAbsent(trace.traceId(), trace));
+          if (site.store().equals(StartupCalls.STORE) || !obsolete.test(example.get(0))) {
+            example.forEach(trace -> traces.putIfAbsent(trace.traceId(), trace));
+          }
           exampleCount++;
         } catch (IOException | FormatException e) {
           LOGGER.debug("a collector did not send an example", e);

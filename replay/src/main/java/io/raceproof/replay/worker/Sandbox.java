@@ -78,11 +78,16 @@ public final class Sandbox implements AutoCloseable {
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
   public Verdict rerunBundle(Bundle bundle, Configuration configuration) {
+    return rerunBundle(
+        bundle, configuration, ReaderExamples.toSource(bundle.proof().readerExamples()));
+  }
+
+  Verdict rerunBundle(Bundle bundle, Configuration configuration, ReaderSource readers) {
     return requestVerdict(
         new HostRequest.RerunBundle(
             bundle, configuration.declarations().withFallback(getDeclarations(bundle))),
         configuration,
-        ReaderExamples.toSource(bundle.proof().readerExamples()));
+        readers);
   }
 
   /** A rerun without the declaration that names the harm would not see that harm. */

@@ -7,6 +7,7 @@ import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
@@ -16,6 +17,7 @@ import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +35,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -180,7 +183,9 @@ public final class SandboxWorker implements AutoCloseable {
       throws InterruptedException {
     try {
       long settings = settingsFingerprint.getAsLong();
-      CollectorReaders readers = new CollectorReaders(collectors, threads);
+      Duration maxStaleness = configuration.get().declarations().maxStaleness();
+      Predicate<Trace> obsolete = example -> job.isStoppedJob(example, maxStaleness);
+      CollectorReaders readers = new CollectorReaders(collectors, threads, obsolete);
       Map<String, Long> fingerprints = computeFingerprints(job, candidate);
       Verdict verdict =
           job.bundle() == null
@@ -195,7 +200,11 @@ public final class SandboxWorker implements AutoCloseable {
                                   .withReportedProofs(job.reportedProofs()),
                               readers))
                   .proveCandidate(candidate)
-              : slot.rerunBundle(job.bundle(), configuration.get());
+              : slot.rerunBundle(
+                  job.bundle(),
+                  configuration.get(),
+                  readers.addTo(job.bundle().proof().readerExamples()));
+      readers.checkLookups();
       if (slot.wasLastRequestKilled()) {
         LOGGER.warn("job {} will be repeated, because its sandbox was killed", job.jobId());
         return;

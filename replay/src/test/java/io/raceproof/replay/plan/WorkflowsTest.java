@@ -51,13 +51,21 @@ class WorkflowsTest {
   @CsvSource({"order:71, true", "sales, false"})
   void joinsByAnIdThatTheClientChoseIfItNamesTheRecord(String writtenKey, boolean joined) {
     TraceBuilder[] traces = {
-      createPayment(3, 72), createPayment(4, 71),
-      new TraceBuilder(1, 100, 150).setExchange("/orders/71", "ok").addAccess(110, AccessType.READ, "stock", 1).addAccess(120, AccessType.WRITE, writtenKey, 1),
+      createPayment(3, 72),
+      createPayment(4, 71),
+      new TraceBuilder(1, 100, 150)
+          .setExchange("/orders/71", "ok")
+          .addAccess(110, AccessType.READ, "stock", 1)
+          .addAccess(120, AccessType.WRITE, writtenKey, 1),
       createOrder(2, 72).setExchange("/orders/72", "ok")
     };
-    Optional<ReplayPlan> plan = new Planner(TraceBuilder.createCandidate(traces), Declarations.NONE, service -> true).planChosenWorkflows();
+    Optional<ReplayPlan> plan =
+        new Planner(TraceBuilder.createCandidate(traces), Declarations.NONE, service -> true)
+            .planChosenWorkflows();
 
-    assertThat(plan.map(WorkflowsTest::listTraceIds)).isEqualTo(joined ? Optional.of(List.of(List.of(1L, 4L), List.of(2L, 3L))) : Optional.empty());
+    assertThat(plan.map(WorkflowsTest::listTraceIds))
+        .isEqualTo(
+            joined ? Optional.of(List.of(List.of(1L, 4L), List.of(2L, 3L))) : Optional.empty());
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -98,7 +99,24 @@ class CollectorReadersTest {
         .hasMessageContaining("more than " + limit + " readers");
   }
 
+  @Test
+  void rerunGetsTheStoredAndTheCurrentExamplesThatAreNotObsolete() {
+    CollectorReaders readers =
+        createReaders(
+            example -> example.traceId() % 2 == 1,
+            new Holder(false, List.of(createExample(1, 1, 10, 0), createExample(2, 1, 11, 0))));
+    List<Trace> stored = List.of(new Trace(2, List.of()), new Trace(3, List.of()));
+
+    assertThat(readers.addTo(List.of(new ReaderExamples(KEYS, stored))).findReaders(KEYS))
+        .extracting(Trace::traceId)
+        .containsExactly(2L, 10L);
+  }
+
   private CollectorReaders createReaders(Holder... holders) {
+    return createReaders(example -> false, holders);
+  }
+
+  private CollectorReaders createReaders(Predicate<Trace> obsolete, Holder... holders) {
     return new CollectorReaders(
         new CollectorDirectory() {
           @Override
@@ -111,7 +129,8 @@ class CollectorReadersTest {
             return List.of();
           }
         },
-        threads);
+        threads,
+        obsolete);
   }
 
   private static ReaderSite createSite(long id, int rank) {

@@ -35,8 +35,7 @@ public record StartupCallFiles(Path directory) {
     try {
       List<ReaderExamples> calls =
           List.of(Json.decodeValue(Files.readAllBytes(file), ReaderExamples[].class));
-      return new Bundle(
-          bundle.finding(), bundle.candidate(), bundle.proof().withStartupCalls(calls));
+      return bundle.withProof(bundle.proof().withStartupCalls(calls));
     } catch (FormatException e) {
       throw new FormatException(file + " is not a list of start-up calls: " + e.getMessage(), e);
     }
