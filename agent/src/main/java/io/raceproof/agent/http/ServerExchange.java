@@ -124,6 +124,16 @@ public final class ServerExchange implements ContentSource {
     }
   }
 
+  /**
+   * Emits the entry once the whole response is written, because the client may go on while the
+   * handler still works. An unread request body is captured only at the handler's return.
+   */
+  public synchronized void endResponse() {
+    if (hasResponded() && requestBody.isComplete()) {
+      finish();
+    }
+  }
+
   /** Emits the entry: as failed if there was no response. Only the first call has an effect. */
   public synchronized void finish() {
     if (finished) {

@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.RecordedResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -20,8 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the server contract on Spring Boot's executable jars. The system property {@code
@@ -84,6 +87,21 @@ class SpringBootIT extends HttpServerContract {
     assertThat(call.site().frames())
         .extracting(CodeFrame::methodName)
         .containsExactly("mark", "markAfterResponse");
+  }
+
+  /** A replay starts a client's next request only after this event. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/after-response", "/after-declared-length"})
+  void entryIsEmittedWhenItsResponseEndsAndNotWhenItsHandlerReturns(String uri) throws Exception {
+    HttpApp.Exchange exchange = app.post(uri, "");
+    Event entry = app.waitForEvent(exchange, EventKind.ENTRY, uri);
+    Event call = app.waitForEvent(exchange, EventKind.CALL, "/mark");
+
+    assertThat(app.waitForEvents(2, event -> event.equals(entry) || event.equals(call)))
+        .extracting(Event::kind)
+        .containsExactly(EventKind.ENTRY, EventKind.CALL);
+    assertThat(RecordedResponse.decode(entry.operation().response()).body().content())
+        .hasToString("early");
   }
 
   @Test

@@ -77,6 +77,9 @@ final class CapturingStream extends HttpStream.Wrapper {
     if (content != null) {
       exchange.getResponseBody().append(content);
     }
+    if (last) {
+      exchange.endResponse();
+    }
     super.send(request, head, last, content, callback);
   }
 

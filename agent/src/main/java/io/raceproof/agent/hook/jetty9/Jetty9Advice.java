@@ -91,7 +91,8 @@ final class Jetty9Advice {
       @This Object channel,
       @Field("_response") Object response,
       @Argument(0) @Nullable Object explicitHead,
-      @Argument(1) @Nullable ByteBuffer content) {
+      @Argument(1) @Nullable ByteBuffer content,
+      @Argument(2) boolean last) {
     ServerExchange exchange = EXCHANGES.get(channel);
     int status =
         (Integer) requireProperty(explicitHead == null ? response : explicitHead, "getStatus");
@@ -105,6 +106,9 @@ final class Jetty9Advice {
     }
     if (content != null) {
       exchange.getResponseBody().append(content);
+    }
+    if (last) {
+      exchange.endResponse();
     }
   }
 

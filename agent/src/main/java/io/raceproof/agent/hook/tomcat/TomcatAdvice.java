@@ -137,6 +137,30 @@ final class TomcatAdvice {
     }
   }
 
+  @After(type = "org.apache.coyote.Response", method = "doWrite(Ljava/nio/")
+  static void endResponseAtItsLength(@This Response response) {
+    if (response.getContentWritten() == response.getContentLengthLong()) {
+      endResponse(response.getRequest());
+    }
+  }
+
+  @After(
+      type = {
+        "org.apache.coyote.http11.Http11Processor",
+        "org.apache.coyote.http2.StreamProcessor",
+        "org.apache.coyote.ajp.AjpProcessor"
+      },
+      method = "finishResponse")
+  static void endClosedResponse(@This AbstractProcessor processor) {
+    endResponse(processor.getRequest());
+  }
+
+  private static void endResponse(Request request) {
+    if (request.getNote(EXCHANGE_NOTE) instanceof ServerExchange exchange) {
+      exchange.endResponse();
+    }
+  }
+
   @Before(type = REQUEST, method = "recycle")
   static void finishExchange(@This Request request) {
     if (request.getNote(EXCHANGE_NOTE) instanceof ServerExchange exchange) {

@@ -82,6 +82,15 @@ public class SpringContractApp {
     marker.mark();
   }
 
+  @PostMapping("/after-declared-length")
+  public void markAfterDeclaredLength(OutputStream output) throws IOException {
+    var attributes = (ServletRequestAttributes) RequestContextHolder.currentRequestAttributes();
+    attributes.getResponse().setContentLength(5);
+    output.write("early".getBytes(StandardCharsets.UTF_8));
+    output.flush();
+    marker.mark();
+  }
+
   @PostMapping("/async")
   public CompletableFuture<String> markAsync() {
     return marker.markAsync();
