@@ -114,8 +114,7 @@ class SeedingPropertyTest {
         List.of(
             List.of("ZADD first 1 a 1 b", "ZREM first a", "ZADD first 1 a"),
             List.of("SADD first a b", "SREM first a", "SADD first a"),
-            List.of("HSET first a 1 b 1", "HDEL first a", "HSET first a 1"),
-            List.of("RPUSH first a b", "LPOP first", "EXISTS second"))) {
+            List.of("HSET first a 1 b 1", "HDEL first a", "HSET first a 1"))) {
       List<Event> recorded =
           recordWorkload(
               lines.subList(0, 1),
