@@ -5,4 +5,5 @@
 - **Cause:** The insert that overtook the slow one ended before the conflict began, so its trace was not among the related ones, and no replay had three actors.
 - **Fix:** For a SQL insert, related writers are searched from the start of its request.
 - **Cost:** A few more related traces for such witnesses.
-- **Test:** `WriteHistoryTest.insertThatOvertookAnUncommittedOneIsRelated`; the case `cursor`.
+- **Test:** `WriteHistoryTest.insertThatOvertookAnUncommittedOneIsRelated`.
+- **Still open:** In the case `cursor`, the harmful occurrences yield no witness: a query with only a range reads `table:*`, which an insert with an identifying value does not write.

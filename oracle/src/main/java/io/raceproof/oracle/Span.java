@@ -9,11 +9,14 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Two steps of one actor, as the innermost service and method that covers both sees them. */
 record Span(Resource key, Site start, Site end) {
+  private static final Pattern COMPILER_NUMBER = Pattern.compile("\\$\\d+\\b");
+
   static Span of(Run run, StepAccess first, int endIndex) {
     List<Event> startChain = listCallChain(run, first.getEvent());
     List<Event> endChain = listCallChain(run, run.steps().get(endIndex).event());
@@ -38,20 +41,27 @@ record Span(Resource key, Site start, Site end) {
     return Stream.of(start, end);
   }
 
-  /** Names both ends without line numbers, so that a root cause survives a rebuild. */
+  /**
+   * Names both ends without line numbers, so that a root cause survives a rebuild. The compiler
+   * also renumbers lambdas and anonymous classes, so an end in one has a second name: without that
+   * number, and with the endpoint, which tells the lambdas of one method apart.
+   */
   Stream<String> streamRootCauses(String keyPattern) {
     return streamSites()
-        .map(
-            site ->
-                site.service()
-                    + " "
-                    + keyPattern
-                    + " "
-                    + (site.frames().isEmpty()
-                        ? site.endpoint()
-                        : site.frames().stream()
-                            .map(frame -> frame.className() + "." + frame.methodName())
-                            .collect(Collectors.joining("<"))));
+        .flatMap(
+            site -> {
+              String prefix = site.service() + " " + keyPattern + " ";
+              String path =
+                  site.frames().isEmpty()
+                      ? site.endpoint()
+                      : site.frames().stream()
+                          .map(frame -> frame.className() + "." + frame.methodName())
+                          .collect(Collectors.joining("<"));
+              String unnumbered = COMPILER_NUMBER.matcher(path).replaceAll("");
+              return unnumbered.equals(path)
+                  ? Stream.of(prefix + path)
+                  : Stream.of(prefix + path, prefix + unnumbered + " " + site.endpoint());
+            });
   }
 
   /** Lists the calls that lead to {@code event}, outermost first, and then the event. */

@@ -94,7 +94,11 @@ public final class CollectorReaders implements ReaderSource {
       Stream.concat(
               stored.findReaders(keys).stream().filter(trace -> startup || !obsolete.test(trace)),
               findReaders(keys).stream())
-          .forEach(trace -> traces.putIfAbsent(trace.traceId(), trace));
+          // A start-up call keeps its id when its reply changes. A proof's reader has its minimized
+          // data.
+          .forEach(
+              trace ->
+                  traces.merge(trace.traceId(), trace, (old, current) -> startup ? current : old));
       return List.copyOf(traces.values());
     };
   }

@@ -7,6 +7,7 @@ import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.witness.ConsultedReaders;
@@ -15,6 +16,7 @@ import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSite;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,17 @@ class CollectorReadersTest {
     assertThat(readers.addTo(List.of(new ReaderExamples(KEYS, stored))).findReaders(KEYS))
         .extracting(Trace::traceId)
         .containsExactly(2L, 10L);
+  }
+
+  @Test
+  void rerunGetsTheCurrentReplyToAStartupCall() {
+    List<Resource> keys = List.of(StartupCalls.getResource("shop"));
+    List<Trace> stored = List.of(new TraceBuilder(10, 0, 1).build());
+    CollectorReaders readers =
+        createReaders(new Holder(false, List.of(createExample(1, 1, 10, 0))));
+
+    assertThat(readers.addTo(List.of(new ReaderExamples(keys, stored))).findReaders(keys))
+        .containsExactly(new Trace(10, List.of()));
   }
 
   private CollectorReaders createReaders(Holder... holders) {
