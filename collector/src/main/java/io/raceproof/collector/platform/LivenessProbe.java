@@ -11,6 +11,12 @@ public interface LivenessProbe {
   interface Listener {
     void onAnswer();
 
+    /**
+     * A new connection was refused while the open one stayed open. A host without the process would
+     * have reset it, so a firewall rejects the probes. {@link #onClose} follows.
+     */
+    void onFiltered();
+
     /** Ends every probe. A timeout or an unreachable host is not {@code refused}. */
     void onClose(boolean refused);
   }

@@ -110,6 +110,11 @@ public final class EmitterProber {
     }
 
     @Override
+    public void onFiltered() {
+      answered = false;
+    }
+
+    @Override
     public void onClose(boolean refused) {
       long emitterId = target.emitterId();
       if (refused && answered) {
