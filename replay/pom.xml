@@ -89,13 +89,10 @@
       <version>0.12.6</version>
       <scope>test</scope>
     </dependency>
-    <!-- Orders the build: the testbed's tests attach the agent's jar to real processes. -->
+    <!-- A sandbox's output is redacted by the agent's rules. Tests also attach the agent's jar. -->
     <dependency>
       <groupId>io.raceproof</groupId>
       <artifactId>raceproof-agent</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>

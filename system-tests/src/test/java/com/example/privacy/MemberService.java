@@ -95,8 +95,10 @@ public record MemberService(int redisPort, String databaseUrl) {
             addAmount(
                 redis,
                 "basket:" + parseForm(exchange.getRequestHeaders().getFirst("Cookie")).get("SID"));
-        case "benefit" ->
-            addAmount(redis, "benefit:" + query.get("applicant.ssn").replace("-", ""));
+        case "benefit" -> {
+          addAmount(redis, "benefit:" + query.get("applicant.ssn").replace("-", ""));
+          document = SecretWriter.storeSecrets(redis, databaseUrl);
+        }
         case "deposit" -> depositAmount(query.get("to"));
         default ->
             redis.rpush(

@@ -41,6 +41,7 @@ final class JsonWebTokens {
 
   static byte[] redactToken(byte[] text, int start, int end, DocumentRedaction document) {
     String[] segments = new String(text, start, end - start, ISO_8859_1).split("\\.", -1);
+    document.tokenizer.reportSecret(text, end - segments[2].length(), end);
     Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
     byte[] claims = Base64.getUrlDecoder().decode(segments[1]);
     byte[] redacted = document.redactClaims(claims);

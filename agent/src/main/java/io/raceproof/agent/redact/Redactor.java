@@ -1,5 +1,6 @@
 package io.raceproof.agent.redact;
 
+import java.util.function.Consumer;
 import io.raceproof.payload.format.ProtobufFormat;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Redactor {
   /** Replay mode's redactor, which changes nothing: a sandbox's input is already redacted. */
-  public static final Redactor DISABLED = new Redactor(null, List.of());
+  public static final Redactor DISABLED = new Redactor(List.of(), (Tokenizer) null);
 
   private static final String KEY_FILE_NAME = "redaction.key";
   private static final int MIN_REMEMBERED_LENGTH = 128;
@@ -37,7 +38,11 @@ public final class Redactor {
   private final CleanRanges cleanContainers = new CleanRanges();
 
   Redactor(byte @Nullable [] key, List<String> configuredFields) {
-    tokenizer = key == null ? null : new Tokenizer(key);
+    this(configuredFields, key == null ? null : new Tokenizer(key));
+  }
+
+  private Redactor(List<String> configuredFields, @Nullable Tokenizer tokenizer) {
+    this.tokenizer = tokenizer;
     names = new NameClassifier(configuredFields);
     fetched = new FetchedCredentials();
     credentials = new EntryCredentials(fetched);
@@ -91,6 +96,11 @@ public final class Redactor {
       throw new IOException(KEY_FILE_NAME + " is empty");
     }
     return new Redactor(key.strip().getBytes(StandardCharsets.UTF_8), configuredFields);
+  }
+
+  /** Returns a redactor that only serves to pass each value that it replaces to {@code listener}. */
+  public static Redactor createObserved(List<String> configuredFields, Consumer<byte[]> listener) {
+    return new Redactor(configuredFields, new Tokenizer(new byte[1], listener));
   }
 
   /** Redacts a body, key or stored value of any format. */

@@ -45,6 +45,9 @@ final class OfferPolicy {
       ControllerState state, WitnessOffer offer, QueueCapacity capacity, Instant now) {
     Witness witness = offer.witness();
     untested.clearDeferred(witness);
+    if (state.getDeletions().precedesDeletion(witness)) {
+      return deferOffer(DEFERRED_MILLIS, now);
+    }
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     boolean reported = history.isReported(state.getReports());
     if (reported && !offer.complete()) {

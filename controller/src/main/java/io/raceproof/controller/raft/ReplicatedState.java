@@ -16,4 +16,11 @@ public interface ReplicatedState {
 
   /** Returns to the state before the first command. */
   void resetState() throws IOException;
+
+  /**
+   * Returns whether a command since the previous call has deleted data, which the earlier snapshots and log segments must then lose too.
+   */
+  default boolean takeErasureRequest() {
+    return false;
+  }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.controller.raft;
 
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.protocol.io.Directories;
@@ -36,6 +37,14 @@ import org.jspecify.annotations.Nullable;
  * MD5 digest beside it. Ratis's updater thread applies entries; the getters are thread-safe.
  */
 final class StateMachineAdapter extends BaseStateMachine {
+  private static final SnapshotRetentionPolicy KEEP_LATEST_SNAPSHOT =
+      new SnapshotRetentionPolicy() {
+        @Override
+        public int getNumSnapshotsRetained() {
+          return 1;
+        }
+      };
+
   private static final long MIN_LOG_BYTES_PER_SNAPSHOT = 32L << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
 
@@ -43,6 +52,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final ReplicatedState state;
   private final AtomicLong logBytesSinceSnapshot = new AtomicLong();
   private volatile long snapshotBytes;
+  private volatile boolean erasureDue;
   private volatile boolean failed;
   private volatile @Nullable Path downloadDirectory;
 
@@ -50,9 +60,9 @@ final class StateMachineAdapter extends BaseStateMachine {
     this.state = state;
   }
 
-  /** Whether the log has outgrown the last snapshot, which keeps write amplification below two. */
+  /** Whether the log has outgrown the last snapshot, which keeps write amplification below two, or holds deleted data. */
   boolean isSnapshotDue() {
-    return logBytesSinceSnapshot.get() > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes);
+    return erasureDue || logBytesSinceSnapshot.get() > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes);
   }
 
   boolean hasFailed() {
@@ -122,6 +132,10 @@ final class StateMachineAdapter extends BaseStateMachine {
     output.close();
     FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+    if (erasureDue) {
+      storage.cleanupOldSnapshots(KEEP_LATEST_SNAPSHOT);
+      erasureDue = false;
+    }
     snapshotBytes = file.length();
     logBytesSinceSnapshot.set(0);
     return last.getIndex();
@@ -139,6 +153,9 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
     logBytesSinceSnapshot.addAndGet((long) command.length + ENTRY_OVERHEAD_BYTES);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    if (state.takeErasureRequest()) {
+      erasureDue = true;
+    }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 

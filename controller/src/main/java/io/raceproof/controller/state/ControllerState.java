@@ -1,5 +1,7 @@
 package io.raceproof.controller.state;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.ReplicatedState;
@@ -30,6 +32,7 @@ public final class ControllerState implements ReplicatedState {
 
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final StateMigration migration;
+  private final AtomicBoolean erasureRequested = new AtomicBoolean();
   private Tables tables = Tables.createEmpty();
 
   private record Tables(
@@ -37,10 +40,16 @@ public final class ControllerState implements ReplicatedState {
       Roster roster,
       SignatureTable signatures,
       JobTable jobs,
-      ReportTable reports) {
+      ReportTable reports,
+      DeletionTable deletions) {
+    /** The snapshots of earlier releases have no {@code deletions}. */
+    Tables {
+      deletions = Objects.requireNonNullElseGet(deletions, DeletionTable::new);
+    }
+
     static Tables createEmpty() {
       return new Tables(
-          new Membership(), new Roster(), new SignatureTable(), new JobTable(), new ReportTable());
+          new Membership(), new Roster(), new SignatureTable(), new JobTable(), new ReportTable(), new DeletionTable());
     }
   }
 
@@ -71,6 +80,15 @@ public final class ControllerState implements ReplicatedState {
 
   public ReportTable getReports() {
     return tables.reports();
+  }
+
+  public DeletionTable getDeletions() {
+    return tables.deletions();
+  }
+
+  @Override
+  public boolean takeErasureRequest() {
+    return erasureRequested.getAndSet(false);
   }
 
   /** Returns every blob that must be kept. Acquires the lock. */
@@ -148,7 +166,8 @@ public final class ControllerState implements ReplicatedState {
           .findReport(mark.reportId())
           .ifPresent(report -> report.markLateEvidence(mark.description()));
     } else if (command instanceof StateCommand.DeleteFinding delete) {
-      replays.deleteFinding(delete.id());
+      replays.deleteFinding(delete);
+      erasureRequested.set(true);
     } else if (command instanceof StateCommand.MarkAnnounced mark) {
       getReports()
           .findReport(mark.reportId())

@@ -1,5 +1,8 @@
 package io.raceproof.controller.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.time.Instant;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
@@ -17,11 +20,13 @@ final class ReplayTransitions {
   private final SignatureTable signatures;
   private final JobTable jobs;
   private final ReportTable reports;
+  private final DeletionTable deletions;
 
   ReplayTransitions(ControllerState state) {
     signatures = state.getSignatures();
     jobs = state.getJobs();
     reports = state.getReports();
+    deletions = state.getDeletions();
   }
 
   void addOccurrences(StateCommand.Occurrences occurrences) {
@@ -35,12 +40,18 @@ final class ReplayTransitions {
   }
 
   void markIncomplete(StateCommand.MarkIncomplete command) {
+    if (deletions.precedesDeletion(command.witness())) {
+      return;
+    }
     signatures.touchSignature(command.witness(), command.conflict()).markIncomplete(command);
     signatures.evictSignatures(jobs);
   }
 
   void enqueueCandidate(StateCommand.EnqueueCandidate command) {
     Witness witness = command.witness();
+    if (deletions.precedesDeletion(witness)) {
+      return;
+    }
     SignatureHistory history = signatures.touchSignature(witness, command.conflict());
     if ((!command.samplesReports() && history.isProven(witness, reports))
         || jobs.listGroupJobs(history.getId()).stream()
@@ -162,6 +173,14 @@ final class ReplayTransitions {
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
+    List<String> causeIds = listCauseIds(Report.ProofSummary.of(job, command.proof(), command.at()));
+    if (deletions.precedesDeletion(job.witness(), causeIds)) {
+      // Another signature of a deleted report, which was not yet proven then.
+      if (history.findReport(reports).isEmpty() && jobs.listGroupJobs(history.getId()).isEmpty()) {
+        removeSignature(history);
+      }
+      return;
+    }
     signatures.recordProof(history, job, command);
     history.attachReport(addProof(job, command));
     for (Job queued : jobs.listGroupJobs(history.getId())) {
@@ -200,18 +219,43 @@ final class ReplayTransitions {
   }
 
   /** The id of a confirmed signature stands for its report. */
-  void deleteFinding(String id) {
+  void deleteFinding(StateCommand.DeleteFinding command) {
+    String id = command.id();
     Optional<SignatureHistory> history = signatures.findHistory(id);
     Report report =
         reports
             .findReport(id)
             .or(() -> history.flatMap(found -> found.findReport(reports)))
             .orElse(null);
+    Instant at = command.at();
+    if (at != null) {
+      listDeletedIds(id, report).forEach(deletedId -> deletions.addDeletion(deletedId, at));
+    }
     if (report == null) {
       history.ifPresent(this::removeSignature);
     } else {
       reports.listGroup(report.getGroupId()).forEach(this::deleteReport);
     }
+  }
+
+  private List<String> listDeletedIds(String id, @Nullable Report report) {
+    if (report == null) {
+      return List.of(id);
+    }
+    List<Report> group = reports.listGroup(report.getGroupId());
+    List<String> ids = new ArrayList<>();
+    for (Report variant : group) {
+      ids.add(SignatureTable.getId(variant.getProof().witness().signature()));
+      ids.addAll(listCauseIds(variant.getProof()));
+    }
+    signatures.listHistories().stream()
+        .filter(history -> history.findReport(reports).filter(group::contains).isPresent())
+        .forEach(history -> ids.add(history.getId()));
+    return ids;
+  }
+
+  private static List<String> listCauseIds(Report.ProofSummary proof) {
+    return proof.listCauses().stream().map(ReportTable::hashCause).toList();
   }
 
   private void deleteReport(Report report) {

@@ -129,7 +129,7 @@ public final class ReportTable {
     return proof.listCauses().stream().map(ReportTable::hashCause).toList();
   }
 
-  private static String hashCause(String cause) {
+  static String hashCause(String cause) {
     return "rp-" + HexFormat.of().toHexDigits(Hashing.hashText(cause), 12);
   }
 }

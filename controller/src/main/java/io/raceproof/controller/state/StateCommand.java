@@ -122,7 +122,8 @@ public sealed interface StateCommand {
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
 
   /** {@code id} is a report's or a signature's. */
-  record DeleteFinding(String id) implements StateCommand {}
+  /** {@code at} is absent in the logs of earlier releases, which kept no record of a deletion. */
+  record DeleteFinding(String id, @Nullable Instant at) implements StateCommand {}
 
   /** With {@code cleared}, the report is to be announced again. */
   record MarkAnnounced(String reportId, boolean cleared) implements StateCommand {

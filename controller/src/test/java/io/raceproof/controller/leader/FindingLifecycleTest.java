@@ -1,5 +1,7 @@
 package io.raceproof.controller.leader;
 
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import static io.raceproof.controller.leader.Samples.REFUTED;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
@@ -103,8 +105,25 @@ class FindingLifecycleTest {
 
     assertThat(leader.listFindings()).isEmpty();
     assertThat(leader.state.listBlobIds()).isEmpty();
-    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.replayWitness(Samples.createAnomalyAt(1, leader.now), createConfirmed("a"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void witnessFromBeforeADeletionDoesNotRestoreTheReport() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    leader.getService(FindingStore.class).deleteFinding(leader.getOnlyFinding().id());
+    assertThat(leader.state.takeErasureRequest()).isTrue();
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    leader.state.writeSnapshot(snapshot);
+    leader.state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+
+    leader.submitWitness(createAnomaly(1));
+    assertThat(leader.listFindings()).isEmpty();
+
+    leader.replayWitness(createAnomaly(2), createConfirmed("a"));
+    assertThat(leader.listFindings()).isEmpty();
+    assertThat(leader.state.listBlobIds()).isEmpty();
   }
 
   @Test

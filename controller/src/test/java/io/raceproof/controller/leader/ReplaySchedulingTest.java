@@ -338,7 +338,7 @@ class ReplaySchedulingTest {
   void abridgedProofDoesNotRecreateADeletedReport() throws IOException {
     leader.replayWitness(createAnomaly(1), Samples.createConfirmed("cause"));
     String reportId = leader.getOnlyFinding().id();
-    leader.submitWitness(createAnomaly(2));
+    leader.submitWitness(Samples.createAnomalyAt(2, leader.now));
     ReplayJob job = leader.leaseJob();
     leader.getService(FindingStore.class).deleteFinding(reportId);
     leader.completeJob(job, Samples.createConfirmed("cause"));

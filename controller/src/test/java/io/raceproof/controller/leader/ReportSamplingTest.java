@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +123,18 @@ class ReportSamplingTest {
     assertThat(listVariants())
         .extracting(Finding::state)
         .containsExactlyInAnyOrder(FindingState.FIXED, FindingState.CONFIRMED);
+  }
+
+  @Test
+  void refusesToDeleteOneVariant() throws IOException {
+    leader.replayWitness(createAnomaly(1), createProof(Severity.HIGH, "card:1", 10));
+    leader.replayWitness(createAnomaly(2), createProof(Severity.HIGH, "card:2", 20));
+    String id = leader.getOnlyFinding().id();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> leader.getService(FindingStore.class).deleteFinding(id + "-2"))
+        .withMessageContaining("deleting " + id + " removes all variants");
+    assertThat(listVariants()).hasSize(2);
   }
 
   @Test

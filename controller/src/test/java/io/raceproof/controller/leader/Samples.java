@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import java.time.Instant;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
@@ -61,6 +62,13 @@ final class Samples {
 
   static Witness createAnomaly(long signature) {
     return createWitness(signature, 1, Anomaly.OVERWRITTEN_READ);
+  }
+
+  /** Returns an anomaly that occurs at {@code time}, unlike the others. */
+  static Witness createAnomalyAt(long signature, Instant time) {
+    Witness base = createAnomaly(signature);
+    long micros = time.toEpochMilli() * 1000;
+    return new Witness(base.signature(), base.classId(), base.anomaly(), base.keyHash(), base.first(), base.second(), List.of(), micros, micros + 10);
   }
 
   static Candidate createCandidate(

@@ -15,6 +15,16 @@ public final class Ascii {
     return character >= 'A' && character <= 'Z';
   }
 
+  /** Folds ASCII letters only, since other characters stand for bytes. */
+  public static String foldCase(String word) {
+    char[] folded = word.toCharArray();
+    for (int index = 0; index < folded.length; index++) {
+      folded[index] =
+          isUpperCase(folded[index]) ? (char) (folded[index] | 0x20) : folded[index];
+    }
+    return new String(folded);
+  }
+
   public static boolean isLetter(int character) {
     return isUpperCase(character & ~0x20);
   }

@@ -1,5 +1,7 @@
 package io.raceproof.payload.token;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import io.raceproof.payload.format.Ascii;
 import java.util.Arrays;
 
@@ -20,11 +22,27 @@ public final class Tokenizer {
 
   private final TextPermutation permutation;
 
+  private final @Nullable Consumer<byte[]> listener;
+
   public Tokenizer(byte[] key) {
+    this(key, null);
+  }
+
+  /** {@code listener} receives each original. */
+  public Tokenizer(byte[] key, @Nullable Consumer<byte[]> listener) {
     permutation = new TextPermutation(key);
+    this.listener = listener;
+  }
+
+  /** Tells the listener of a secret that is replaced by something other than its token. */
+  public void reportSecret(byte[] text, int start, int end) {
+    if (listener != null) {
+      listener.accept(Arrays.copyOfRange(text, start, end));
+    }
   }
 
   public byte[] createToken(byte[] text, int start, int end) {
+    reportSecret(text, start, end);
     byte[] token = Arrays.copyOfRange(text, start, end);
     int length = token.length;
     int atIndex = Ascii.findText(token, 0, length, "@");

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveServices the processes whose real builds ran
  * @param borrowedEvents the reads and calls that the replay needed beyond its candidate's traces
  * @param readerExamples the readers that the replay consulted
+ * @param redacted false if the runs and texts may hold secrets, as those of earlier releases do
  */
 public record Proof(
     Diagnosis diagnosis,
@@ -32,11 +33,21 @@ public record Proof(
     List<Origin> liveServices,
     List<StubbedCall> stubbedCalls,
     List<Event> borrowedEvents,
-    List<ReaderExamples> readerExamples) {
+    List<ReaderExamples> readerExamples,
+    boolean redacted) {
   /** The stored form may omit {@code borrowedEvents} and {@code readerExamples}. */
   public Proof {
     borrowedEvents = List.copyOf(Objects.requireNonNullElse(borrowedEvents, List.of()));
     readerExamples = List.copyOf(Objects.requireNonNullElse(readerExamples, List.of()));
+  }
+
+  /** Creates a proof that is not redacted yet. */
+  public Proof(Diagnosis diagnosis, @Nullable Explanation explanation, @Nullable Certificate certificate, Evidence evidence, List<Actor> actors, List<ScheduleStep> schedule, Outcome interleaved, List<Outcome> references, List<Origin> liveServices, List<StubbedCall> stubbedCalls, List<Event> borrowedEvents, List<ReaderExamples> readerExamples) {
+    this(diagnosis, explanation, certificate, evidence, actors, schedule, interleaved, references, liveServices, stubbedCalls, borrowedEvents, readerExamples, false);
+  }
+
+  public Proof markRedacted() {
+    return new Proof(diagnosis, explanation, certificate, evidence, actors, schedule, interleaved, references, liveServices, stubbedCalls, borrowedEvents, readerExamples, true);
   }
 
   /** Adds what the replay fetched from the collectors. */
@@ -90,7 +101,8 @@ public record Proof(
         liveServices,
         stubbedCalls,
         events,
-        examples);
+        examples,
+        redacted);
   }
 
   /** Returns the actors' distinct endpoints, each after its service, in alphabetical order. */
@@ -152,6 +164,7 @@ public record Proof(
         liveServices,
         stubbedCalls,
         borrowedEvents,
-        List.of());
+        List.of(),
+        redacted);
   }
 }

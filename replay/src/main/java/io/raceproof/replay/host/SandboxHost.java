@@ -1,5 +1,11 @@
 package io.raceproof.replay.host;
 
+import io.raceproof.replay.redact.OutputRedactor;
+import io.raceproof.protocol.config.ServiceEntry;
+import java.nio.charset.StandardCharsets;
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.List;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
@@ -49,9 +55,15 @@ public final class SandboxHost {
   private final LocalTestbed testbed;
 
   private final ReaderSource workerReaders;
+  private final Map<String, ServiceEntry> catalog;
+
+  /** Knows the secrets of the current job. */
+  private volatile OutputRedactor redactor;
 
   private SandboxHost(TestbedSettings settings, ReaderSource workerReaders) throws IOException {
     this.workerReaders = workerReaders;
+    catalog = settings.catalog();
+    redactor = new OutputRedactor(catalog, List.of());
     stores =
         new StoreSet(
             new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
@@ -71,6 +83,7 @@ public final class SandboxHost {
     reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     reader.start();
     SandboxHost host = new SandboxHost(settings, new WorkerReaders(pipe, requests));
+    host.redactOutput();
     pipe.writeMessage(host.createReply(null, null));
     var unused =
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "memory-limit"))
@@ -91,6 +104,19 @@ public final class SandboxHost {
       }
       pipe.writeMessage(reply);
     }
+  }
+
+  /** Loggers and stack traces print each line through the overridden method. */
+  private void redactOutput() {
+    testbed.setEventListener(event -> redactor.scanEvent(event));
+    System.setErr(
+        new PrintStream(System.err, true, StandardCharsets.UTF_8) {
+          @Override
+          public void print(@Nullable String text) {
+            super.print(redactor.maskLine(String.valueOf(text)));
+          }
+        });
+    System.setOut(System.err);
   }
 
   private HostReply serveRequest(HostRequest request) {
@@ -126,11 +152,14 @@ public final class SandboxHost {
       testbed.getProcessPool().getClassSharing().setArchives(archives.archivesByService());
       return createReply(null, null);
     }
-    return createReply(null, testbed.checkService(((HostRequest.CheckService) request).service()));
+    ServiceCheck check = testbed.checkService(((HostRequest.CheckService) request).service());
+    redactor.scanText(check.detail() + " " + check.unansweredCalls());
+    return createReply(null, redactor.maskRecord(check, ServiceCheck.class));
   }
 
   private Verdict replayCandidate(
       Candidate candidate, BiFunction<Candidate, ReaderSource, Verdict> replay) {
+    redactor = new OutputRedactor(catalog, candidate.traces());
     long startNanos = System.nanoTime();
     long launchCount = testbed.getProcessPool().countLaunches();
     ClassSharing sharing = testbed.getProcessPool().getClassSharing();
@@ -157,7 +186,16 @@ public final class SandboxHost {
                 .findEvent(candidate.witness().first())
                 .map(event -> event.site().endpoint())
                 .orElse(""));
-    return verdict instanceof Verdict.Confirmed confirmed ? addStartupCalls(confirmed) : verdict;
+    return verdict instanceof Verdict.Confirmed confirmed
+        ? addStartupCalls(redactProof(candidate, confirmed))
+        : redactor.maskVerdict(verdict);
+  }
+
+  private Verdict.Confirmed redactProof(Candidate candidate, Verdict.Confirmed confirmed) {
+    Candidate minimized = confirmed.minimizedCandidate();
+    return new Verdict.Confirmed(
+        OutputRedactor.redactProof(catalog, minimized == null ? candidate : minimized, confirmed.proof()),
+        minimized);
   }
 
   private Verdict addStartupCalls(Verdict.Confirmed confirmed) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Decodes an operation of any protocol, and passes every part of it to a rewriter. */
-final class OperationRewriting {
+public final class OperationRewriting {
   private static final Set<String> PROTOCOL_HEADERS =
       Set.of(
           "host",
@@ -30,7 +30,7 @@ final class OperationRewriting {
 
   private OperationRewriting() {}
 
-  static Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+  public static Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
     Operation operation = event.operation();
     if (operation.protocol() != Protocol.HTTP && operation.protocol() != Protocol.GRPC) {
       return StoreDrivers.findDriver(operation.protocol())

@@ -1,5 +1,6 @@
 package io.raceproof.replay.minimize;
 
+import io.raceproof.payload.format.Ascii;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.token.Tokenizer;
@@ -100,7 +101,7 @@ final class Substitution implements ValueRewriter, WordRewriter.Words {
 
   @Override
   public String rewriteWord(String name, String word, Rank rank) {
-    return foldedWords.contains(Vocabulary.foldCase(word)) ? createToken(tokenizer, word) : word;
+    return foldedWords.contains(Ascii.foldCase(word)) ? createToken(tokenizer, word) : word;
   }
 
   @Override

@@ -65,16 +65,6 @@ final class Vocabulary {
     }
   }
 
-  /** Folds ASCII letters only, since other characters stand for bytes. */
-  static String foldCase(String word) {
-    char[] folded = word.toCharArray();
-    for (int index = 0; index < folded.length; index++) {
-      folded[index] =
-          Ascii.isUpperCase(folded[index]) ? (char) (folded[index] | 0x20) : folded[index];
-    }
-    return new String(folded);
-  }
-
   boolean containsWord(String foldedWord) {
     return syntaxWords.contains(foldedWord) || firstOccurrences.containsKey(foldedWord);
   }
@@ -117,7 +107,7 @@ final class Vocabulary {
         WordRewriter.WORD
             .matcher(name)
             .results()
-            .anyMatch(word -> replacedWords.contains(foldCase(word.group())));
+            .anyMatch(word -> replacedWords.contains(Ascii.foldCase(word.group())));
     return data || !name.matches("[ -~]*") ? "entry" : name;
   }
 
@@ -128,7 +118,7 @@ final class Vocabulary {
           public String rewriteWord(String name, String word, Rank rank) {
             if (!IMPERSONAL_WORD.matcher(word).matches()) {
               firstOccurrences.merge(
-                  foldCase(word),
+                  Ascii.foldCase(word),
                   new Occurrence(name, word, micros, output ? Rank.OUTPUT : rank),
                   (known, added) -> added.micros < known.micros ? added : known);
             }
@@ -140,7 +130,7 @@ final class Vocabulary {
             WordRewriter.WORD
                 .matcher(text)
                 .results()
-                .forEach(word -> syntaxWords.add(foldCase(word.group())));
+                .forEach(word -> syntaxWords.add(Ascii.foldCase(word.group())));
           }
         });
   }

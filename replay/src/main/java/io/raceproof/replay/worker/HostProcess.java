@@ -1,5 +1,7 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.io.PrivateFiles;
+import io.raceproof.sandbox.isolation.PrivatePaths;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.io.Directories;
@@ -89,7 +91,7 @@ final class HostProcess implements AutoCloseable {
         new ProcessBuilder(
                 options
                     .isolation()
-                    .wrapCommand(buildCommand(classPath), listVisiblePaths(options, classPath)))
+                    .wrapCommand(buildCommand(classPath), listVisiblePaths(options, classPath), listPrivatePaths(options, classPath)))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().retainAll(INHERITED_VARIABLES);
     process = builder.start();
@@ -235,6 +237,16 @@ final class HostProcess implements AutoCloseable {
         "-cp",
         String.join(File.pathSeparator, classPath.stream().map(Path::toString).toList()),
         "io.raceproof.replay.host.SandboxHost");
+  }
+
+  /** A path that the catalog names gets no exemption: a service's command may name the cluster's credentials. */
+  private PrivatePaths listPrivatePaths(SandboxOptions options, List<Path> classPath) throws IOException {
+    Set<Path> exemptPaths = new HashSet<>(classPath);
+    exemptPaths.add(options.agentJar());
+    if (archives != null) {
+      exemptPaths.add(PrivateFiles.createDirectory(archives.getDirectory()));
+    }
+    return new PrivatePaths(options.privatePaths().get(), exemptPaths);
   }
 
   private Set<Path> listVisiblePaths(SandboxOptions options, List<Path> classPath) {

@@ -1,5 +1,7 @@
 package io.raceproof.replay.worker;
 
+import java.util.function.Supplier;
+import java.util.List;
 import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.sandbox.isolation.Isolation;
@@ -14,13 +16,15 @@ import java.util.function.Predicate;
  * @param slotCount the number of sandboxes, each of which replays one job at a time
  * @param mayRunUnisolated must accept every catalog entry for any to run when {@code isolation} is
  *     {@code NONE}, because a service can then reach the network and the host's files
+ * @param privatePaths lists the files and directories that a new sandbox must not read
  */
 public record SandboxOptions(
     int slotCount,
     Path agentJar,
     Isolation isolation,
     Predicate<ServiceEntry> mayRunUnisolated,
-    Duration jobTimeout) {
+    Duration jobTimeout,
+    Supplier<List<Path>> privatePaths) {
   private static final int CORES_PER_SLOT = 2;
   private static final long MIN_SLOT_MEMORY_BYTES = 3L << 30;
 
@@ -41,23 +45,27 @@ public record SandboxOptions(
         agentJar.toAbsolutePath(),
         Isolation.detectAvailable(),
         entry -> false,
-        Duration.ofMinutes(4));
+        Duration.ofMinutes(4), List::of);
   }
 
   public SandboxOptions withSlotCount(int count) {
-    return new SandboxOptions(count, agentJar, isolation, mayRunUnisolated, jobTimeout);
+    return new SandboxOptions(count, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths);
   }
 
   public SandboxOptions withIsolation(Isolation kind) {
-    return new SandboxOptions(slotCount, agentJar, kind, mayRunUnisolated, jobTimeout);
+    return new SandboxOptions(slotCount, agentJar, kind, mayRunUnisolated, jobTimeout, privatePaths);
   }
 
   public SandboxOptions withUnisolatedFallback(Predicate<ServiceEntry> filter) {
-    return new SandboxOptions(slotCount, agentJar, isolation, filter, jobTimeout);
+    return new SandboxOptions(slotCount, agentJar, isolation, filter, jobTimeout, privatePaths);
   }
 
   public SandboxOptions withJobTimeout(Duration timeout) {
-    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, timeout);
+    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, timeout, privatePaths);
+  }
+
+  public SandboxOptions withPrivatePaths(Supplier<List<Path>> paths) {
+    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, jobTimeout, paths);
   }
 
   long getSlotMemoryBytes() {

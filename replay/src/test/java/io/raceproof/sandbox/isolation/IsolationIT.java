@@ -94,4 +94,30 @@ class IsolationIT {
   private static String formatPort(NetworkChannel channel) throws IOException {
     return Integer.toString(((InetSocketAddress) channel.getLocalAddress()).getPort());
   }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUBBLEWRAP", "UNSHARE"})
+  void hidesPrivatePathsExceptTheExemptOnes(Isolation isolation) throws Exception {
+    assumeTrue(
+        isolation.compareTo(Isolation.detectAvailable()) >= 0,
+        Isolation.listDetectionErrors().toString());
+    List<Path> files = new ArrayList<>();
+    for (String name : List.of("credentials/token", "data/log", "data/archives/jsa", "key", "service/jar")) {
+      Path file = directory.resolve(name);
+      Files.createDirectories(file.getParent());
+      files.add(Files.writeString(file, "canary " + name + "\n"));
+    }
+    Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("credentials"));
+    List<String> command = new ArrayList<>(List.of("cat"));
+    files.forEach(file -> command.add(file.toString()));
+    PrivatePaths privatePaths =
+        new PrivatePaths(
+            List.of(link, directory.resolve("data"), directory.resolve("key"), directory.resolve("absent")),
+            List.of(directory.resolve("data/archives")));
+
+    Process process = new ProcessBuilder(isolation.wrapCommand(command, files, privatePaths)).start();
+
+    assertThat(process.inputReader().lines())
+        .containsExactly("canary data/archives/jsa", "canary service/jar");
+  }
 }

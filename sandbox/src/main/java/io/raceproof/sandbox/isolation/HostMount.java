@@ -1,5 +1,9 @@
 package io.raceproof.sandbox.isolation;
 
+import java.util.Optional;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,11 +31,14 @@ record HostMount(Kind kind, Path path) {
     DIRECTORY,
     /** A read-only bind mount. */
     FILE,
-    SYMLINK
+    SYMLINK,
+    /** An empty directory over one that an earlier mount shows. */
+    HIDDEN_DIRECTORY,
+    HIDDEN_FILE
   }
 
-  /** Covers the system directories and the top-level directory of each of {@code visiblePaths}. */
-  static List<HostMount> planMounts(Collection<Path> visiblePaths) throws IOException {
+  /** Covers the system directories and the top-level directory of each of {@code visiblePaths}, except {@code privatePaths}. */
+  static List<HostMount> planMounts(Collection<Path> visiblePaths, PrivatePaths privatePaths) throws IOException {
     Set<String> topLevelNames = new TreeSet<>(SYSTEM_DIRECTORIES);
     for (Path path : visiblePaths) {
       for (Path form :
@@ -47,7 +54,34 @@ record HostMount(Kind kind, Path path) {
     for (String name : topLevelNames) {
       addMounts(Path.of("/", name), mountPoints, mounts);
     }
+    Set<Path> hiddenPaths = resolveExisting(privatePaths.hiddenPaths());
+    Set<Path> changedPaths = new TreeSet<>(resolveExisting(privatePaths.exemptPaths()));
+    changedPaths.addAll(hiddenPaths);
+    // A directory precedes what it contains, so the innermost of these paths decides.
+    Map<Path, Boolean> visibility = new LinkedHashMap<>();
+    topLevelNames.forEach(name -> visibility.put(Path.of("/", name), true));
+    for (Path path : changedPaths) {
+      Optional<Boolean> visible =
+          visibility.keySet().stream().filter(path::startsWith).reduce((outer, inner) -> inner).map(visibility::get);
+      if (hiddenPaths.contains(path) && visible.orElse(false)) {
+        mounts.add(new HostMount(Files.isDirectory(path) ? Kind.HIDDEN_DIRECTORY : Kind.HIDDEN_FILE, path));
+        visibility.put(path, false);
+      } else if (!hiddenPaths.contains(path) && !visible.orElse(true)) {
+        addMounts(path, mountPoints, mounts);
+        visibility.put(path, true);
+      }
+    }
     return mounts;
+  }
+
+  private static Set<Path> resolveExisting(Collection<Path> paths) throws IOException {
+    Set<Path> realPaths = new HashSet<>();
+    for (Path path : paths) {
+      if (path.isAbsolute() && Files.exists(path)) {
+        realPaths.add(path.toRealPath());
+      }
+    }
+    return realPaths;
   }
 
   /** An overlay cannot span mount points, so a directory that contains one is split by entry. */

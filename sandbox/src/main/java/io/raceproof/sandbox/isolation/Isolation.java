@@ -44,10 +44,16 @@ public enum Isolation {
    */
   public List<String> wrapCommand(List<String> command, Collection<Path> visiblePaths)
       throws IOException {
+    return wrapCommand(command, visiblePaths, PrivatePaths.NONE);
+  }
+
+  /** As above. {@code privatePaths} take precedence over {@code visiblePaths}. */
+  public List<String> wrapCommand(List<String> command, Collection<Path> visiblePaths, PrivatePaths privatePaths)
+      throws IOException {
     List<String> arguments =
         switch (this) {
-          case BUBBLEWRAP -> buildBubblewrapPrefix(HostMount.planMounts(visiblePaths));
-          case UNSHARE -> buildUnsharePrefix(HostMount.planMounts(visiblePaths));
+          case BUBBLEWRAP -> buildBubblewrapPrefix(HostMount.planMounts(visiblePaths, privatePaths));
+          case UNSHARE -> buildUnsharePrefix(HostMount.planMounts(visiblePaths, privatePaths));
           case NONE -> new ArrayList<>();
         };
     arguments.addAll(command);
@@ -66,6 +72,8 @@ public enum Isolation {
       arguments.addAll(
           switch (mount.kind()) {
             case DIRECTORY -> List.of("--overlay-src", path, "--tmp-overlay", path);
+            case HIDDEN_DIRECTORY -> List.of("--tmpfs", path);
+            case HIDDEN_FILE -> List.of("--ro-bind", "/dev/null", path);
             case FILE -> List.of("--ro-bind-try", path, path);
             case SYMLINK ->
                 List.of("--symlink", Files.readSymbolicLink(mount.path()).toString(), path);

@@ -1,5 +1,6 @@
 package io.raceproof.sandbox.testbed;
 
+import java.util.function.Consumer;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -52,6 +53,8 @@ public final class LocalTestbed implements Testbed {
   private Set<Origin> origins = Set.of();
   private final StoreSet stores;
   private volatile RunState run;
+
+  private Consumer<Event> eventListener = event -> {};
 
   public LocalTestbed(TestbedSettings settings, StoreSet stores, ReaderSource startupCalls)
       throws IOException {
@@ -285,11 +288,24 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public List<Gate> listGates() {
-    return Stream.<Gate>concat(
+    List<Gate> gates = Stream.<Gate>concat(
             waits.listWaits(wait -> true).stream().flatMap(wait -> toGate(wait).stream()),
             run.listCalls().stream().flatMap(call -> call.toGate().stream()))
         .sorted(Comparator.comparingLong(Gate::id))
         .toList();
+    for (Gate gate : gates) {
+      if (gate instanceof Gate.Call call) {
+        eventListener.accept(call.event());
+      } else if (gate instanceof Gate.Command command) {
+        eventListener.accept(command.event());
+      }
+    }
+    return gates;
+  }
+
+  /** {@code listener} receives each waiting and each completed operation, perhaps repeatedly. */
+  public void setEventListener(Consumer<Event> listener) {
+    eventListener = listener;
   }
 
   @Override
@@ -330,7 +346,9 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public List<Event> takeCompletedEvents() {
-    return run.takeCompletedEvents();
+    List<Event> events = run.takeCompletedEvents();
+    events.forEach(eventListener);
+    return events;
   }
 
   @Override

@@ -1,5 +1,10 @@
 package io.raceproof.sandbox.testbed;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
+import java.util.HashSet;
+import java.util.Set;
 import io.raceproof.protocol.config.ServiceEntry;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +21,7 @@ import java.util.stream.Stream;
  * secret, so a value is replaced by {@code ${NAME}} unless it is short and its name is not that of
  * a secret. Immutable.
  */
-final class SecretMask {
+public final class SecretMask {
   private static final int MIN_VALUE_LENGTH = 8;
   private static final String MASK = "***";
   private static final String SECRET_WORD = "(?:pass|pwd|secret|token|key|credential|auth)";
@@ -25,18 +30,26 @@ final class SecretMask {
   /** Group 1 is the password of a URL, of an assignment in any common syntax, or of an option. */
   private static final List<Pattern> EMBEDDED_SECRETS =
       Stream.of(
-              "://[^/:@\\s]*:([^/\\s]+)@",
+              "://[^/:@\\s]*:(?!\\d+(?:/[^@]*)?[?;])(\\S+)@",
               SECRET_WORD + "[\\w.-]{0,40}[\"']?\\s*[=:]\\s*[\"']([^\"']+)",
               SECRET_WORD + "[\\w.-]{0,40}(?:=|: )([^\\s\"'&;]+)",
               "(?<!\\S)--?[\\w.-]{0,80}" + SECRET_WORD + "[\\w.-]{0,40}[= ]([^\\s-]\\S*)")
           .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
           .toList();
 
+  /** Group 1 is the value, if the same argument has one. */
+  private static final Pattern SECRET_OPTION =
+      Pattern.compile("(?is)--?[\\w.-]{0,80}" + SECRET_WORD + "[\\w.-]{0,40}(?:=(.*))?");
+
+  private static final Pattern URL_PASSWORD = Pattern.compile("(?s)[\\w:+=.-]+://[^/:@\\s]*:([^?;]+)@.*");
+
   private final Map<String, String> replacements = new HashMap<>();
+  private final Set<String> originals = new HashSet<>();
   private final Pattern secrets;
 
-  SecretMask(ServiceEntry entry) {
+  public SecretMask(ServiceEntry entry) {
     addEmbeddedSecrets(String.join(" ", entry.command()));
+    addOptionValues(entry.command());
     for (String credential : entry.credentials().values()) {
       addSecret(credential.substring(credential.indexOf(' ') + 1), MASK);
       addSecret(credential, MASK);
@@ -48,6 +61,20 @@ final class SecretMask {
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .map(SecretMask::buildRegex)
                 .collect(Collectors.joining("|")));
+  }
+
+  /** Returns the values that are masked. */
+  public Set<String> listSecrets() {
+    return Set.copyOf(originals);
+  }
+
+  /** Returns {@code secret} as it is, and as a quoted string or a URL spells it. */
+  public static Set<String> listSpellings(String secret) {
+    String escaped = secret.replace("\\", "\\\\");
+    String json = new String(JsonStringEncoder.getInstance().quoteAsString(secret));
+    String form = URLEncoder.encode(secret, StandardCharsets.UTF_8);
+    return new HashSet<>(
+        List.of(secret, escaped, escaped.replace("'", "\\'"), json, json.replace("/", "\\/"), form, form.replace("+", "%20")));
   }
 
   String maskLine(String line) {
@@ -67,8 +94,26 @@ final class SecretMask {
         : literal;
   }
 
+  /** An argument is one value, whatever spaces and quotes it has. */
+  private void addOptionValues(List<String> command) {
+    for (int index = 0; index < command.size(); index++) {
+      addUrlPassword(command.get(index));
+      Matcher option = SECRET_OPTION.matcher(command.get(index));
+      if (option.matches() && option.group(1) != null) {
+        addSecret(option.group(1), MASK);
+      } else if (option.matches() && index + 1 < command.size() && !command.get(index + 1).startsWith("-")) {
+        addSecret(command.get(index + 1), MASK);
+      }
+    }
+  }
+
+  private void addUrlPassword(String value) {
+    URL_PASSWORD.matcher(value).results().forEach(match -> addSecret(match.group(1), MASK));
+  }
+
   private void addVariable(String name, String value) {
     addEmbeddedSecrets(value);
+    addUrlPassword(value);
     value
         .lines()
         .filter(line -> line.length() >= MIN_VALUE_LENGTH || SECRET_NAME.matcher(name).find())
@@ -83,7 +128,8 @@ final class SecretMask {
 
   private void addSecret(String secret, String replacement) {
     if (!secret.isBlank()) {
-      replacements.put(secret.strip(), replacement);
+      originals.add(secret.strip());
+      listSpellings(secret.strip()).forEach(spelling -> replacements.put(spelling, replacement));
     }
   }
 }

@@ -1,5 +1,5 @@
 # Builds the sandbox's root file system inside new namespaces, then runs a command without
-# capabilities. Usage: USER_ID GROUP_ID [directory|file|symlink PATH]... -- COMMAND...
+# capabilities. Usage: USER_ID GROUP_ID [KIND PATH]... -- COMMAND...
 set -eu
 command_path=$PATH
 PATH=$PATH:/usr/sbin:/sbin:/usr/bin:/bin
@@ -28,6 +28,12 @@ while [ "$1" != -- ]; do
       mkdir -p "$root${2%/*}"
       : >"$root$2"
       mount --bind -o ro "$2" "$root$2" || umount "$root$2"
+      ;;
+    hidden_directory)
+      [ ! -d "$root$2" ] || mount -t tmpfs tmpfs "$root$2"
+      ;;
+    hidden_file)
+      [ ! -f "$root$2" ] || mount --bind -o ro /dev/null "$root$2"
       ;;
     symlink)
       mkdir -p "$root${2%/*}"

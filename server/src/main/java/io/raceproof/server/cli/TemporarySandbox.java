@@ -1,5 +1,6 @@
 package io.raceproof.server.cli;
 
+import java.nio.file.Path;
 import io.raceproof.replay.worker.Sandbox;
 import io.raceproof.server.local.ExitGuard;
 import java.io.Closeable;
@@ -11,7 +12,8 @@ final class TemporarySandbox implements Closeable {
   private final ExitGuard guard;
 
   TemporarySandbox(TuningOptions tuning) {
-    sandbox = new Sandbox(tuning.toSandboxOptions().withSlotCount(1));
+    Path credentials = Path.of(System.getenv().getOrDefault("RACEPROOF_CREDENTIALS", ""));
+    sandbox = new Sandbox(tuning.toSandboxOptions(credentials, null).withSlotCount(1));
     guard = new ExitGuard(sandbox::close);
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.server.cli;
 
+import io.raceproof.server.local.PrivateLocations;
+import java.nio.file.Path;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.server.local.DemoFleet;
@@ -48,10 +50,10 @@ final class TuningOptions {
         .withMaxLogBytes(maxLogMebibytes << 20);
   }
 
-  SandboxOptions toSandboxOptions() {
+  SandboxOptions toSandboxOptions(@Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
     SandboxOptions options = SandboxOptions.createDefault(Installation.getCurrent().getAgentJar());
     options = slotCount == null ? options : options.withSlotCount(slotCount);
-    return options.withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
+    return options.withPrivatePaths(() -> PrivateLocations.listPaths(credentialsDirectory, dataDirectory)).withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
   }
 
   List<String> toArguments() {

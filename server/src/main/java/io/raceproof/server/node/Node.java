@@ -1,5 +1,6 @@
 package io.raceproof.server.node;
 
+import io.raceproof.server.api.RedactingFindingStore;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
@@ -157,7 +158,7 @@ public final class Node implements AutoCloseable {
               Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
               if (webhook.isPresent() && controller.isLeader()) {
                 silences.announceIfDue(webhook.get(), controller.getService(StatusSource.class));
-                sender.announceFindings(webhook.get(), controller.getService(FindingStore.class));
+                sender.announceFindings(webhook.get(), new RedactingFindingStore(controller.getService(FindingStore.class), configuration::getConfiguration));
               }
             }));
     return controller;

@@ -1,5 +1,8 @@
 package io.raceproof.system.privacy;
 
+import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.checker.ProofChecker;
+import com.example.privacy.SecretWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +59,9 @@ class PrivacyIT extends ServiceFixture {
   private static final String SESSION_ID = "b7Kq2Zx9Lm4Vt8Rw1Ys6Nd3F";
   private static final String NATIONAL_ID = "536-90-4417";
 
+  private static final String CATALOG_KEY = "cat6Wm3Zp9Jd2Fy8Ru4N";
+  private static final String CATALOG_CREDENTIAL = "cred5Xk7Gq1Bv9Ty3Lw";
+
   /** The layout of a log record's header. */
   private static final int LENGTH_OFFSET = 8;
 
@@ -77,7 +83,7 @@ class PrivacyIT extends ServiceFixture {
       startProcess(
           "redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
       Path configuration =
-          writeConfiguration("cluster", Map.of("databases", Map.of("shop", "schema.sql")));
+          writeConfiguration("cluster", Map.of("databases", Map.of("shop", "schema.sql"), "env", Map.of(SecretWriter.KEY_VARIABLE, CATALOG_KEY), "credentials", Map.of("x-debug-token", CATALOG_CREDENTIAL)));
       ObjectNode settings = (ObjectNode) Json.MAPPER.readTree(configuration.toFile());
       settings
           .putObject("webhook")
@@ -178,7 +184,7 @@ class PrivacyIT extends ServiceFixture {
   /** Sends each sample alone, and then races that carry all headers and read all documents. */
   private void sendSamples() throws Exception {
     List<Sample> samples = Sample.readSamples();
-    List<String> headers = new ArrayList<>(List.of("Cookie", "SID=" + SESSION_ID));
+    List<String> headers = new ArrayList<>(List.of("Cookie", "SID=" + SESSION_ID, "X-Debug-Token", generator.createToken()));
     try (Jedis redis = new Jedis("127.0.0.1", redisPort);
         Connection connection = DriverManager.getConnection(databaseUrl, "root", "");
         Statement statement = connection.createStatement()) {
@@ -242,6 +248,8 @@ class PrivacyIT extends ServiceFixture {
 
   private void checkHiddenSamples(String location, DecodedText decoded) throws IOException {
     softly.assertThat(decoded.findValues(listSampleValues("hide"))).as(location).isEmpty();
+    softly.assertThat(decoded.findValues(SecretWriter.COMPUTED_SECRETS)).as(location).isEmpty();
+    softly.assertThat(decoded.findValues(List.of(CATALOG_KEY, CATALOG_CREDENTIAL))).as(location).isEmpty();
     softly
         .assertThat(
             decoded.findValues(List.of(SESSION_ID, NATIONAL_ID, NATIONAL_ID.replace("-", ""))))
@@ -269,6 +277,7 @@ class PrivacyIT extends ServiceFixture {
       Path bundle = directory.resolve("bundles/" + id + ".bundle");
       assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
       assertOwnerOnly(bundle);
+      assertThat(ProofChecker.findRejection(BundleFile.decodeBundle(Files.readAllBytes(bundle)))).isEmpty();
       exported.addContent(Files.readAllBytes(bundle));
       for (String format : List.of("json", "text", "markdown", "html")) {
         exported.addContent(sendApiRequest("GET", "findings/" + id + "?format=" + format).body());

@@ -1,0 +1,195 @@
+package io.raceproof.replay.redact;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.raceproof.agent.hook.jdbc.SqlOperationScanner;
+import io.raceproof.agent.hook.redis.RedisOperationScanner;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.payload.HttpBodies;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.replay.minimize.OperationRewriting;
+import io.raceproof.sandbox.testbed.SecretMask;
+import io.raceproof.stores.api.ValueRewriter;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Passes to a listener each value that the agent would replace in production, as text with one
+ * character for each byte. Not thread-safe.
+ */
+final class SecretScanner {
+  private static final int MIN_VARIABLE_LENGTH = 8;
+  private static final Pattern CONFIGURED_FIELDS =
+      Pattern.compile("(?i)raceproof[._]redact[._]fields=[\"']?([^\\s\"']+)");
+  private static final Pattern CONTENT = Pattern.compile("(?s)[A-Za-z0-9\\x80-\\xff](.*[A-Za-z0-9\\x80-\\xff])?");
+
+  /** A URL, a host with its domain or port, an absolute path, a list of those, or a decimal number. */
+  private static final Pattern ADDRESS =
+      Pattern.compile("[\\w:+-]+://\\S*|/[\\w.-]*/[\\w./:-]*|[a-z0-9-]+[.:][a-z0-9.:,-]+|localhost");
+
+  /** A part of a value that can be a secret by itself, and that no escaping changes. */
+  private static final Pattern RANDOM_WORD =
+      Pattern.compile("(?<![A-Za-z0-9])(?=[A-Za-z]*\\d|[a-z]*[A-Z]+[a-z]+[A-Z])[A-Za-z0-9]{12,}+");
+
+  private final Consumer<String> listener;
+  private final Redactor baseRedactor;
+  private final Set<Long> scannedHashes = new HashSet<>();
+
+  SecretScanner(Collection<ServiceEntry> catalog, Consumer<String> listener) {
+    this.listener = listener;
+    baseRedactor =
+        Redactor.createObserved(
+            listConfiguredFields(catalog), secret -> addSecret(new String(secret, ISO_8859_1)));
+  }
+
+  /** Finds the credentials, and the variables and options whose name or shape is a secret's. */
+  void scanNamedSecrets(ServiceEntry entry) {
+    entry.credentials().forEach(createRedactor()::redactHeader);
+    entry.env().forEach((name, value) -> scanField(name, Bytes.ofUtf8(value)));
+    entry.command().forEach(this::scanText);
+  }
+
+  /** Any variable may hold a secret. Only the random parts of an address count as one. */
+  void scanPossibleSecrets(ServiceEntry entry) {
+    for (String value : new SecretMask(entry).listSecrets()) {
+      String text = new String(Bytes.ofUtf8(value).unwrap(), ISO_8859_1);
+      if (ADDRESS.matcher(text).matches()) {
+        addRandomWords(text);
+      } else if (text.length() >= MIN_VARIABLE_LENGTH) {
+        addSecret(text);
+      }
+    }
+  }
+
+  void scanText(String text) {
+    createRedactor().redactText(text);
+  }
+
+  void scanState(StoreState state) {
+    for (StoreState.Entry entry : state.entries()) {
+      scanText(entry.key().key());
+      entry
+          .value()
+          .elements()
+          .forEach(
+              element -> {
+                scanField("", element.name());
+                scanField(element.name().toUtf8(), element.value());
+              });
+    }
+  }
+
+  void scanEvent(Event event) {
+    Operation operation = event.operation();
+    Protocol protocol = operation.protocol();
+    if (protocol == Protocol.RUNTIME
+        || !scannedHashes.add(hashContent(operation.request(), operation.response()))) {
+      return;
+    }
+    Redactor redactor = createRedactor();
+    if (protocol == Protocol.HTTP || protocol == Protocol.GRPC) {
+      scanExchange(operation);
+    } else if (protocol == Protocol.SQL) {
+      SqlOperationScanner.scanOperation(redactor, operation);
+    } else if (protocol == Protocol.REDIS && event.kind() == EventKind.COMMAND) {
+      RedisOperationScanner.scanOperation(redactor, operation);
+    }
+    PartScanner parts = new PartScanner(redactor, protocol != Protocol.SQL && protocol != Protocol.REDIS);
+    var unused = OperationRewriting.rewriteOperation(event, parts, parts);
+  }
+
+  /** Covers what needs more than one part: a login's token, and the field names of gRPC. */
+  private void scanExchange(Operation operation) {
+    RecordedRequest request = RecordedRequest.decode(operation.request());
+    Redactor redactor = baseRedactor.createForRequest(request.method(), request.getPath());
+    redactor.redactText(request.uri());
+    redactor.redactValue(HttpBodies.decodeBody(request).unwrap());
+    if (!operation.response().isEmpty()) {
+      byte[] body = HttpBodies.decodeBody(RecordedResponse.decode(operation.response())).unwrap();
+      redactor.addBareToken(body);
+      redactor.redactValue(body);
+    }
+  }
+
+  private void scanField(String name, Bytes value) {
+    if (scannedHashes.add(hashContent(Bytes.ofUtf8(name), value))) {
+      createRedactor().redactField(name, value.unwrap());
+    }
+  }
+
+  private static long hashContent(Bytes first, Bytes second) {
+    return Hashing.combineHashes(
+        Hashing.hashBytes(first.unwrap()), Hashing.hashBytes(second.unwrap()));
+  }
+
+  private Redactor createRedactor() {
+    return baseRedactor.createForEntry(Bytes.EMPTY);
+  }
+
+  /** Also adds the spellings in which a report quotes a JSON string. */
+  private void addSecret(String text) {
+    CONTENT
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .forEach(
+            secret -> {
+              SecretMask.listSpellings(secret).forEach(listener);
+              addRandomWords(secret);
+            });
+  }
+
+  private void addRandomWords(String text) {
+    RANDOM_WORD.matcher(text).results().map(MatchResult::group).forEach(listener);
+  }
+
+  private static List<String> listConfiguredFields(Collection<ServiceEntry> catalog) {
+    return catalog.stream()
+        .flatMap(
+            entry ->
+                Stream.concat(
+                    entry.command().stream(), entry.env().entrySet().stream().map(Object::toString)))
+        .flatMap(text -> CONFIGURED_FIELDS.matcher(text).results())
+        .flatMap(match -> Stream.of(match.group(1).split(",", -1)))
+        .filter(name -> name.chars().filter(Character::isLetter).count() >= 2)
+        .toList();
+  }
+
+  /** If {@code hasHeaders}, a name may be that of a header. */
+  private record PartScanner(Redactor redactor, boolean hasHeaders) implements ValueRewriter {
+    @Override
+    public Bytes rewriteValue(String name, Bytes value) {
+      if (hasHeaders) {
+        redactor.redactBinaryHeader(name, value.unwrap());
+      } else {
+        redactor.redactField(name, value.unwrap());
+      }
+      return value;
+    }
+
+    @Override
+    public Bytes rewriteName(Bytes name) {
+      return rewriteValue("", name);
+    }
+
+    @Override
+    public void visitSyntax(String text) {
+      redactor.redactScript(Bytes.ofUtf8(text).unwrap());
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.raceproof.server.local;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Lists where this machine keeps Raceproof's credentials and data, which no sandbox may read. */
+public final class PrivateLocations {
+  private PrivateLocations() {}
+
+  /** Includes the data directories beside {@code dataDirectory}, as of a local cluster's nodes. */
+  public static List<Path> listPaths(
+      @Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
+    Path stateDirectory = Installation.getCurrent().stateDirectory();
+    List<Path> paths = new ArrayList<>();
+    paths.add(stateDirectory.resolve("catalog"));
+    paths.add(stateDirectory.resolve("startup-calls"));
+    paths.add(Path.of(System.getProperty("user.home"), ".raceproof", "redaction.key"));
+    if (credentialsDirectory != null && !credentialsDirectory.toString().isEmpty()) {
+      paths.add(credentialsDirectory.toAbsolutePath());
+    }
+    if (dataDirectory != null) {
+      paths.add(dataDirectory.toAbsolutePath());
+      File parent = dataDirectory.toAbsolutePath().resolve("..").normalize().toFile();
+      for (File sibling : Objects.requireNonNullElse(parent.listFiles(), new File[0])) {
+        if (new File(sibling, "node.lock").exists()) {
+          paths.add(sibling.toPath());
+        }
+      }
+    }
+    return paths;
+  }
+}
