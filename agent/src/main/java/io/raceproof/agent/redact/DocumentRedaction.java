@@ -1,5 +1,14 @@
 package io.raceproof.agent.redact;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.raceproof.payload.format.EmbeddedDocuments.Range;
+import io.raceproof.payload.format.EmbeddedDocuments;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Locale;
+import java.util.List;
 import io.raceproof.agent.redact.EntryCredentials.Source;
 import io.raceproof.agent.redact.NameClassifier.Name;
 import io.raceproof.payload.format.Ascii;
@@ -16,12 +25,16 @@ import org.jspecify.annotations.Nullable;
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
 final class DocumentRedaction implements DocumentVisitor {
+  private static final Pattern DATE_ARRAY = Pattern.compile("([12]\\d{3})\\s*,\\s*([1-9]\\d?)\\s*,\\s*([1-9]\\d?)\\s*[],]");
+  private static final int MAX_DATE_ARRAY_LENGTH = 96;
+
   final Tokenizer tokenizer;
   final NameClassifier names;
   final EntryCredentials credentials;
   private final boolean login;
   private final NestingBudget budget = new NestingBudget();
   private Container container = new Container(null);
+  private final Queue<String> dateParts = new ArrayDeque<>(0);
   private boolean malformed;
   private boolean inClaims;
   private @Nullable CleanRanges cleanContainers;
@@ -72,7 +85,7 @@ final class DocumentRedaction implements DocumentVisitor {
     }
     // A password may look like a form.
     if (format == null || (format == Format.FORM && sensitivity.isSensitive())) {
-      return redactScalar(sensitivity, text, start, end);
+      return redactLines(sensitivity, text, start, end);
     } else if (!budget.enterDocument(format, end - start)) {
       return new byte[0];
     }
@@ -82,7 +95,7 @@ final class DocumentRedaction implements DocumentVisitor {
     malformed = false;
     byte[] redacted = format.visitDocument(text, start, end, this);
     container = outer;
-    if (malformed && format.isCompressed()) {
+    if (malformed && (format.isCompressed() || (format == Format.JAVA_SERIALIZATION && hasSensitiveWord(text, start, end)))) {
       // What cannot be inspected is not recorded.
       redacted = new byte[0];
     } else if ((malformed || (format == Format.PROTOBUF && redacted == null))
@@ -92,6 +105,38 @@ final class DocumentRedaction implements DocumentVisitor {
     malformed = outerMalformed;
     budget.exitDocument();
     return redacted;
+  }
+
+  /** A serialization stream lists its field names apart from the values. */
+  private boolean hasSensitiveWord(byte[] text, int start, int end) {
+    for (int index = start; index < end; index++) {
+      int wordEnd = Ascii.skipAlphanumeric(text, index, end, "_");
+      // The type code or the tag of what follows a name may be a letter.
+      if (wordEnd - index > 2
+          && (names.classifyName(text, index, wordEnd).sensitivity.isSensitive()
+              || names.classifyName(text, index, wordEnd - 1).sensitivity.isSensitive())) {
+        return true;
+      }
+      index = wordEnd;
+    }
+    return false;
+  }
+
+  /** Redacts plain text, in which lines may start documents. */
+  private byte @Nullable [] redactLines(Sensitivity sensitivity, byte[] text, int start, int end) {
+    List<Range> documents = sensitivity.isSensitive() ? List.of() : EmbeddedDocuments.listRanges(text, start, end);
+    if (documents.isEmpty()) {
+      return redactScalar(sensitivity, text, start, end);
+    }
+    Edits edits = new Edits(text, start, end);
+    int index = start;
+    for (Range document : documents) {
+      edits.replaceRange(index, document.start(), redactScalar(Sensitivity.NONE, text, index, document.start()));
+      index = document.end();
+      edits.replaceRange(document.start(), index, redactEmbedded(Sensitivity.NONE, text, document.start(), index));
+    }
+    edits.replaceRange(index, end, redactScalar(Sensitivity.NONE, text, index, end));
+    return edits.buildResult();
   }
 
   private byte @Nullable [] redactTable(CsvFormat table, byte[] text, int start, int end) {
@@ -239,12 +284,15 @@ final class DocumentRedaction implements DocumentVisitor {
       }
       return redactRange(sensitivity, text, start, end);
     } else if (type == ValueType.NUMBER) {
+      if (sensitivity == Sensitivity.PERSONAL && (!dateParts.isEmpty() || startDateArray(text, start))) {
+        return dateParts.remove().getBytes(ISO_8859_1);
+      }
       return sensitivity.isSensitive() || end - start >= EntryCredentials.MIN_UNIQUE_LENGTH
           ? redactNumber(sensitivity, text, start, end)
           : null;
     } else if (type == ValueType.UNPARSED) {
       malformed = true;
-      return redactScalar(sensitivity, text, start, end);
+      return redactLines(sensitivity, text, start, end);
     }
     return null;
   }
@@ -260,6 +308,20 @@ final class DocumentRedaction implements DocumentVisitor {
         || (labeled.isSensitive() && !eventName && !container.own.isSensitive())) {
       container.own = labeled;
     }
+  }
+
+  /** Queues the token of {@code [1983,11,27]}, Jackson's form of a date, if it starts here. */
+  private boolean startDateArray(byte[] text, int start) {
+    Matcher array = DATE_ARRAY.matcher(new String(text, start, Math.min(text.length - start, MAX_DATE_ARRAY_LENGTH), ISO_8859_1));
+    if (!array.lookingAt()) {
+      return false;
+    }
+    byte[] date =
+        String.format(Locale.ROOT, "%s-%02d-%02d", array.group(1), Integer.parseInt(array.group(2)), Integer.parseInt(array.group(3))).getBytes(ISO_8859_1);
+    for (String part : new String(tokenizer.createToken(date, 0, date.length), ISO_8859_1).split("-", -1)) {
+      dateParts.add(Integer.valueOf(part).toString());
+    }
+    return true;
   }
 
   /** An exponent stays, so that the token is a number too. */

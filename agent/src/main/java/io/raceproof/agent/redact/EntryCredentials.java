@@ -1,5 +1,6 @@
 package io.raceproof.agent.redact;
 
+import io.raceproof.payload.token.Tokenizer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.format.Ascii;
@@ -23,6 +24,7 @@ public final class EntryCredentials {
 
   private static final int MIN_LENGTH = SecretFilter.PREFIX_LENGTH;
   private static final int MIN_WORD_LENGTH = 6;
+  private static final int MIN_UNIQUE_WORD_LENGTH = 12;
   private static final int MAX_LENGTH = 1024;
   private static final int MAX_BYTES_PER_SOURCE = 4096;
   private static final int OVERHEAD_BYTES = 96;
@@ -36,6 +38,11 @@ public final class EntryCredentials {
   }
 
   private final String path;
+
+  /** Derives the tokens of the secrets in {@code overflow}. */
+  private final @Nullable Tokenizer tokenizer;
+
+  private volatile @Nullable OverflowFilter overflow;
 
   /** If not null, this instance belongs to no entry and passes its credentials on. */
   private final @Nullable FetchedCredentials fetched;
@@ -71,15 +78,22 @@ public final class EntryCredentials {
   /**
    * A header's value that {@code path} contains is an id, which other requests record unchanged.
    */
-  EntryCredentials(String path) {
+  EntryCredentials(String path, @Nullable Tokenizer tokenizer) {
+    this.tokenizer = tokenizer;
     this.path = path;
     fetched = null;
+  }
+
+  /** Creates an instance that forgets what exceeds its capacity. */
+  EntryCredentials(String path) {
+    this(path, null);
   }
 
   /** Creates the instance for work outside any entry. */
   EntryCredentials(FetchedCredentials fetched) {
     this.fetched = fetched;
     path = "";
+    tokenizer = null;
   }
 
   /** Adds the long parts of a header's {@code value} that differ in its redacted form. */
@@ -103,7 +117,7 @@ public final class EntryCredentials {
     if (length == token.length
         && length >= (Ascii.isDigit(text[start]) ? MIN_LENGTH + 1 : MIN_LENGTH)
         && length <= MAX_LENGTH
-        && hasCapacity(source)
+        && (tokenizer != null || hasCapacity(source))
         && JsonWebTokens.matchToken(text, start, end) != end) {
       addWithOtherForms(
           new Credential(
@@ -115,8 +129,6 @@ public final class EntryCredentials {
   void addWithOtherForms(Credential credential) {
     if (fetched != null) {
       fetched.addCredential(credential);
-      return;
-    } else if (!hasCapacity(credential.source)) {
       return;
     }
     addCredential(credential);
@@ -156,11 +168,36 @@ public final class EntryCredentials {
         return;
       }
     }
+    if (!hasCapacity(added.source)) {
+      addOverflow(added);
+      return;
+    }
     bytesBySource[added.source.index] += OVERHEAD_BYTES + 2 * added.secret.length();
     List<Credential> extended = new ArrayList<>(credentials);
     extended.add(added);
     credentials = extended;
     filter = filter.withSecret(added.secret.getBytes(ISO_8859_1));
+  }
+
+  private void addOverflow(Credential added) {
+    if (tokenizer == null) {
+      return;
+    }
+    OverflowFilter current = overflow;
+    if (current == null) {
+      current = new OverflowFilter();
+      bytesBySource[added.source.index] += OverflowFilter.SIZE_BYTES;
+      overflow = current;
+    }
+    byte[] secret = added.secret.getBytes(ISO_8859_1);
+    current.addSecret(secret);
+    filter = filter.withSecret(secret);
+  }
+
+  /** Returns the end of the secret in {@code overflow} that starts at {@code index}, or -1. */
+  private int matchOverflow(byte[] text, int index, int end) {
+    OverflowFilter current = overflow;
+    return current == null ? -1 : current.matchSecret(text, index, end);
   }
 
   SecretFilter getFilter() {
@@ -204,6 +241,9 @@ public final class EntryCredentials {
           return credential.token.getBytes(ISO_8859_1);
         }
       }
+      if (tokenizer != null && matchOverflow(text, start, end) == end) {
+        return tokenizer.createToken(text, start, end);
+      }
     }
     return null;
   }
@@ -226,6 +266,13 @@ public final class EntryCredentials {
         token = credential.token;
       }
     }
+    int previous = index > start ? text[index - 1] : 0;
+    int overflowEnd = Ascii.isAlphanumeric(previous) ? -1 : matchOverflow(text, index, end);
+    if (tokenizer != null
+        && overflowEnd - index > token.length()
+        && isDelimited(new String(text, index, overflowEnd - index, ISO_8859_1), previous, overflowEnd < end ? text[overflowEnd] : 0)) {
+      return tokenizer.createToken(text, index, overflowEnd);
+    }
     return token.isEmpty() ? null : token.getBytes(ISO_8859_1);
   }
 
@@ -236,12 +283,16 @@ public final class EntryCredentials {
     } else if (Ascii.isAlphanumeric(previous) || Ascii.isAlphanumeric(next)) {
       return false;
     }
-    // A plain word may also be a key's prefix or a column, so only a name in a sentence counts.
-    return secret.chars().allMatch(Ascii::isLetter)
-        ? (previous == ' ' || next == ' ')
-            && Ascii.isUpperCase(secret.charAt(0))
-            && !Ascii.isUpperCase(secret.charAt(1))
-        : secret.length() >= MIN_WORD_LENGTH;
+    if (!secret.chars().allMatch(Ascii::isLetter)) {
+      return secret.length() >= MIN_WORD_LENGTH;
+    }
+    // A plain word may also be a key's prefix or a column, so it counts only where data stands.
+    boolean properName = Ascii.isUpperCase(secret.charAt(0)) && !Ascii.isUpperCase(secret.charAt(1));
+    boolean quoted = (previous == '[' && next == ']') || (previous == '\'' && next == '\'');
+    boolean segment = previous == ':' || previous == '/' || previous == '=';
+    return secret.length() >= MIN_UNIQUE_WORD_LENGTH
+        || (properName && (previous == ' ' || next == ' ' || segment || quoted))
+        || (secret.length() >= MIN_WORD_LENGTH && (segment || quoted));
   }
 
   /**

@@ -50,6 +50,7 @@ final class NameClassifier {
             + " subscriptionkey cookie");
     addTerms(Sensitivity.CARD_CODE, "cvv cvc cvn csc ccv securitycode cardverification");
     addTerms(Sensitivity.RELATED, "pass pins otps");
+    addTerms(Sensitivity.NONE, "skipass seasonpass daypass boardingpass buspass battlepass");
     addTerms(Sensitivity.SESSION, "session sessionid sid jsessionid");
     addTerms(
         Sensitivity.LINK,
@@ -63,7 +64,7 @@ final class NameClassifier {
             + " socialsecurity socialinsurance nationalinsurance nationalid personalid citizenid"
             + " governmentid taxid taxpayerid taxnumber tin itin idcard idnumber identitynumber"
             + " identitycard passport passportid driverlicense driverslicense drivinglicence iban"
-            + " aadhaar cpf dni bsn pesel personnummer bankaccountnumber bankaccountno");
+            + " aadhaar cpf dni bsn pesel personnummer accountnumber accountno");
     addTerms(
         Sensitivity.PERSONAL,
         "firstname lastname fullname givenname familyname middlename maidenname surname realname"

@@ -1,5 +1,7 @@
 package io.raceproof.agent.redact;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.token.CardNumbers;
 import io.raceproof.payload.token.Shapes;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 record NamedValue(Sensitivity sensitivity, int start, int end) {
   private static final int MAX_PADDING_LENGTH = 4;
   private static final int MAX_URL_PART_LENGTH = 2048;
+
+  private static final int MAX_WEBHOOK_PREFIX_LENGTH = 160;
+  private static final Pattern WEBHOOK_PREFIX = Pattern.compile("(?i:hook)[\\w./:@-]*+$|/services/T\\w++/B\\w++$");
 
   static boolean isSeparator(int character) {
     return character == '=' || character == ':' || character == '/' || character == '>';
@@ -50,6 +55,9 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
     }
     boolean segment =
         separator == '/' || (separator == ':' && nameEnd == index && valueStart == index + 1);
+    if (separator == '/' && isWebhookSecret(text, start, index, end)) {
+      return findSegment(Sensitivity.LINK, text, index + 1, end);
+    }
     // The letters of an id can spell a name by chance.
     if (nameStart == nameEnd || (segment && Shapes.countDigits(text, nameStart, nameEnd) > 1)) {
       return null;
@@ -73,6 +81,15 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
     boolean prose =
         text[valueStart - 1] == ' ' && Shapes.countDigits(text, valueStart, valueEnd) == 0;
     return prose ? null : new NamedValue(sensitivity, valueStart, valueEnd);
+  }
+
+  /** A webhook's address is its credential, and ids may precede the secret segment. */
+  private static boolean isWebhookSecret(byte[] text, int start, int slashIndex, int end) {
+    int limit = slashIndex + 1 + Sensitivity.MIN_TOKEN_LENGTH;
+    int from = Math.max(start, slashIndex - MAX_WEBHOOK_PREFIX_LENGTH);
+    return limit <= end
+        && Ascii.skipAlphanumeric(text, slashIndex + 1, limit, "_-") == limit
+        && WEBHOOK_PREFIX.matcher(new String(text, from, slashIndex - from, ISO_8859_1)).find();
   }
 
   /** An OAuth redirect has the parameters {@code code} and {@code state}. A coupon has no state. */

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,7 @@ public final class Redactor {
     tokenizer = base.tokenizer;
     names = base.names;
     fetched = base.fetched;
-    credentials = new EntryCredentials(path);
+    credentials = new EntryCredentials(path, tokenizer);
     this.login = login;
     forEntry = true;
   }
@@ -196,12 +195,25 @@ public final class Redactor {
     return tokenizer != null && names.classifyName(name).compareTo(Sensitivity.SECRET) >= 0;
   }
 
-  /** Whether a key {@code PREFIX:NAME:ID} holds a one-time code, unlike {@code attempts:otp:7}. */
-  public boolean isOneTimeCodeKey(String prefix, String name) {
-    // A pin is also an item or a postal area, whose keys hold counts.
-    return names.classifyName(name) == Sensitivity.CODE
-        && !name.toLowerCase(Locale.ROOT).contains("pin")
-        && names.classifyName(prefix) != Sensitivity.MEASURE;
+  /** Whether {@code name} is that of a password, key, token or code, or is configured. */
+  public boolean isCredentialField(String name) {
+    return isSecretField(name) || isCodeField(name) || names.classifyName(name) == Sensitivity.TOKEN;
+  }
+
+  /** Whether a short number under {@code name} is a secret. */
+  public boolean isCodeField(String name) {
+    Sensitivity sensitivity = names.classifyName(name);
+    return sensitivity == Sensitivity.CODE || sensitivity == Sensitivity.CARD_CODE;
+  }
+
+  /** Whether {@code name} is that of an amount, id, time or state. */
+  public boolean isMeasureField(String name) {
+    return names.classifyName(name) == Sensitivity.MEASURE;
+  }
+
+  /** Whether {@code name} has no word that says more than {@code value} does. */
+  public boolean isGenericField(String name) {
+    return names.classifyName(name) == Sensitivity.INHERITED;
   }
 
   /** Returns the value to record for the header {@code name}. */

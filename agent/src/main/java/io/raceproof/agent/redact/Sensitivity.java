@@ -43,6 +43,7 @@ enum Sensitivity {
   CONFIGURED;
 
   static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MIN_DATE_DIGIT_COUNT = 6;
   private static final int MIN_RANDOM_LENGTH = 20;
   private static final int MIN_SINGLE_CASE_RANDOM_LENGTH = 32;
 
@@ -64,9 +65,9 @@ enum Sensitivity {
       letterCount += Ascii.isLetter(text[index]) || text[index] < 0 ? 1 : 0;
     }
     if (Shapes.isDate(text, start, end)) {
-      return this == PERSONAL || this == CONFIGURED;
+      return this == PERSONAL || this == SECRET || this == CONFIGURED;
     } else if (isConstant(text, start, end) || isDecimal(text, start, end, digitCount)) {
-      return this == CONFIGURED && digitCount > 0;
+      return (this == CONFIGURED && digitCount > 0) || (this == SECRET && digitCount >= 4);
     }
     boolean mixedCase = upperCount * 6 >= length && (letterCount - upperCount) * 6 >= length;
     boolean enumLike = digitCount == 0 && !mixedCase && Ascii.findText(text, start, end, "_") < end;
@@ -96,7 +97,7 @@ enum Sensitivity {
               && Shapes.matchUuid(text, start, end) < 0;
       case ADDRESS -> letterCount > 0 && Ascii.findText(text, start, end, " ") < end;
       case PERSONAL ->
-          (letterCount > 0 || Shapes.isYearLastDate(text, start, end))
+          (letterCount > 0 || digitCount >= MIN_DATE_DIGIT_COUNT)
               && Shapes.matchUuid(text, start, end) < 0;
       case SECRET -> letterCount > 0 || digitCount >= 4;
       default -> true;

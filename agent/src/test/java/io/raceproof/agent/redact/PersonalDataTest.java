@@ -69,6 +69,16 @@ class PersonalDataTest {
           redis://:$@cache:6379                      | hunter
           {"birthday":"$"}                           | 07.23.1984
           {"address":"$"}                            | 7 Mill Lane
+          {"date_of_birth":"$"}                      | 19841126
+          {"date_of_birth":"$"}                      | 1985/10/25
+          {"password":"$"}                           | 1987-03-29
+          {"password":"$"}                           | 7545.78027
+          {"account_number":"$"}                     | 40917263551
+          paid with $.                               | 4111  1111  1111  1111
+          paid with $.                               | 4111 - 1111 - 1111 - 1111
+          /services/T024BE7LD/B01AB2CD3/$            | q7XbT2mK9wLp4RzA8vNc3Yde
+          /api/webhooks/81723/$                      | q7XbT2mK9wLp4RzA8vNc3Yde
+          data: {"billing_address":{"line1":"$"}}    | 4 Mill Road
           uses sk_live_$                             | 51Hq7XbT2mK9wLp4RzA8
           """)
   void replacesTheValueAndNothingElse(String template, String value) {

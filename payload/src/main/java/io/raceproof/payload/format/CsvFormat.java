@@ -1,5 +1,6 @@
 package io.raceproof.payload.format;
 
+import java.util.ArrayList;
 import io.raceproof.payload.format.DocumentVisitor.ValueType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,17 +17,30 @@ public record CsvFormat(List<String> columnNames, char separator, int headerEnd)
   /** Returns null unless {@code text[start, end)} begins with a line of two or more names. */
   public static @Nullable CsvFormat parseHeader(byte[] text, int start, int end) {
     int first = Format.skipPreamble(text, start, end);
-    int headerEnd =
-        Ascii.skipAlphanumeric(
-            text, first, Math.min(end, first + MAX_HEADER_LENGTH), SEPARATORS + "_-. \"\r");
+    int limit = Math.min(end, first + MAX_HEADER_LENGTH);
+    int headerEnd = first;
+    while (headerEnd < limit && isHeaderCharacter(text[headerEnd])) {
+      headerEnd++;
+    }
     if (headerEnd == end || text[headerEnd] != '\n') {
       return null;
     }
     char separator = (char) text[Ascii.findAny(text, first, headerEnd, SEPARATORS)];
-    String header = new String(text, first, headerEnd - first, StandardCharsets.US_ASCII);
-    return separator == '\n'
-        ? null
-        : new CsvFormat(List.of(header.split(String.valueOf(separator), -1)), separator, headerEnd);
+    if (separator == '\n') {
+      return null;
+    }
+    List<String> names = new ArrayList<>();
+    for (int index = first; index < headerEnd; ) {
+      int cellEnd = findCellEnd(text, index, headerEnd, separator);
+      names.add(new String(text, index, cellEnd - index, StandardCharsets.UTF_8));
+      index = cellEnd + 1;
+    }
+    return new CsvFormat(names, separator, headerEnd);
+  }
+
+  /** A line with a brace, a tag or an assignment names its own values. */
+  private static boolean isHeaderCharacter(byte character) {
+    return character < 0 || character == '\t' || character == '\r' || (character >= ' ' && "{<=".indexOf(character) < 0);
   }
 
   /** As {@link Format#visitDocument}, for {@code text[headerEnd, end)}. */
@@ -35,9 +49,9 @@ public record CsvFormat(List<String> columnNames, char separator, int headerEnd)
     visitor.beginFields();
     int column = 0;
     for (int index = headerEnd + 1; index < end; ) {
-      int cellEnd = findCellEnd(text, index, end);
+      int cellEnd = findCellEnd(text, index, end, separator);
       if (column < columnNames.size()) {
-        byte[] name = columnNames.get(column).getBytes(StandardCharsets.US_ASCII);
+        byte[] name = columnNames.get(column).getBytes(StandardCharsets.UTF_8);
         visitor.visitName(name, 0, name.length);
       }
       int quoteLength =
@@ -57,7 +71,7 @@ public record CsvFormat(List<String> columnNames, char separator, int headerEnd)
     return edits.buildResult();
   }
 
-  private int findCellEnd(byte[] text, int start, int end) {
+  private static int findCellEnd(byte[] text, int start, int end, char separator) {
     boolean quoted = false;
     int index = start;
     while (index < end

@@ -15,6 +15,7 @@ final class MultipartFormat {
   /** Two dashes and RFC 2046's longest boundary. */
   private static final int MAX_DELIMITER_LENGTH = 72;
 
+  private static final String PART_HEADER_PREFIX = "content-";
   private static final byte[] HEADERS_NAME = "#headers".getBytes(ISO_8859_1);
   private static final Pattern NAME = Pattern.compile("(?i)[; ]name=\"?([^\";\r\n]*)");
 
@@ -26,6 +27,14 @@ final class MultipartFormat {
     return Ascii.hasPrefix(text, start, end, "--")
         && lineEnd < limit
         && Ascii.hasPrefix(text, Ascii.findAny(text, lineEnd + 1, end, ":\n"), end, ":");
+  }
+
+  /** Returns the index of the boundary that ends a preamble, or {@code end}. */
+  static int findFirstBoundary(byte[] text, int start, int end) {
+    int boundary = Math.min(end, Ascii.findText(text, start, end, "\n--") + 1);
+    int headerStart = Math.min(end, Ascii.findText(text, boundary, end, "\n") + 1);
+    String header = new String(text, headerStart, Math.min(end - headerStart, PART_HEADER_PREFIX.length()), ISO_8859_1);
+    return header.equalsIgnoreCase(PART_HEADER_PREFIX) && isMultipart(text, boundary, end) ? boundary : end;
   }
 
   static byte @Nullable [] visitDocument(byte[] text, int start, int end, DocumentVisitor visitor) {

@@ -1,5 +1,6 @@
 package io.raceproof.payload.format;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.payload.format.DocumentVisitor.ValueType;
@@ -27,7 +28,8 @@ final class SerializationFormat {
       }
       boolean integer = value.kind() == StreamValue.Kind.INTEGER;
       byte[] bytes = Arrays.copyOfRange(stream, value.start(), value.end());
-      byte[] content = integer ? new BigInteger(bytes).toString().getBytes(UTF_8) : bytes;
+      boolean characters = value.kind() == StreamValue.Kind.CHARACTERS;
+      byte[] content = integer ? new BigInteger(bytes).toString().getBytes(UTF_8) : characters ? new String(bytes, UTF_16BE).getBytes(UTF_8) : bytes;
       byte[] replacement = value.kind() == StreamValue.Kind.NAME ? visitKey(bytes, visitor) : null;
       for (List<String> path : value.paths()) {
         if (replacement == null) {
@@ -39,10 +41,11 @@ final class SerializationFormat {
         long number = new BigInteger(new String(replacement, UTF_8)).longValue();
         replacement = encodeInteger(number, bytes.length);
       } else if (replacement != null) {
+        replacement = characters ? new String(replacement, UTF_8).getBytes(UTF_16BE) : replacement;
         edits.replaceRange(
             value.start() - value.lengthWidth(),
             value.start(),
-            encodeInteger(replacement.length, value.lengthWidth()));
+            encodeInteger(replacement.length / (characters ? Character.BYTES : 1), value.lengthWidth()));
       }
       edits.replaceRange(value.start(), value.end(), replacement);
     }

@@ -1,5 +1,6 @@
 package io.raceproof.payload.serial;
 
+import java.util.Map;
 import io.raceproof.payload.serial.SerializedObject.StringValue;
 import io.raceproof.protocol.codec.Bytes;
 import java.io.ByteArrayInputStream;
@@ -25,6 +26,7 @@ final class ObjectStreamParser implements ObjectStreamConstants {
   private static final int MAX_PATH_LENGTH = 4;
   private static final int MAX_PATH_COUNT = 16;
   private static final Pattern MAP_CLASS = Pattern.compile(".*(Map|Hashtable|Properties|CollSer)");
+  private static final Map<String, String> KEY_FIELDS = Map.of("v", "k", "value", "key");
   private static final Object END_OF_BLOCK = new Object();
 
   private final DataInputStream input;
@@ -140,7 +142,9 @@ final class ObjectStreamParser implements ObjectStreamConstants {
           object.fields.containsKey(field.name())
               ? field.name() + "_".repeat(descriptor.ancestorCount())
               : field.name();
-      path.add(field.name());
+      // A singleton map and a map's entry hold the key in the preceding field.
+      Object key = object.fields.get(KEY_FIELDS.getOrDefault(field.name(), ""));
+      path.add(descriptor.name().startsWith("java.util.") && key instanceof StringValue text ? text.text() : field.name());
       object.fields.put(name, readValue(field.typeCode()));
       boolean bookkeeping = descriptor.name().startsWith("java.") && !name.equals("value");
       if ((field.typeCode() == 'I' || field.typeCode() == 'J') && !bookkeeping) {
@@ -212,6 +216,9 @@ final class ObjectStreamParser implements ObjectStreamConstants {
     handles.add(elements);
     while (elements.size() < length) {
       elements.add(readValue(descriptor.name().charAt(1)));
+    }
+    if (descriptor.name().equals("[C") && length > 0) {
+      valuesByHandle.put(elements, addValue(StreamValue.Kind.CHARACTERS, length * Character.BYTES, Integer.BYTES));
     }
     return elements;
   }

@@ -17,6 +17,8 @@ public record StreamValue(Kind kind, int start, int end, int lengthWidth, Set<Li
     NAME,
     /** Signed and big-endian. */
     INTEGER,
+    /** A {@code char[]}, in UTF-16. Its length field counts characters. */
+    CHARACTERS,
     /** The remainder of a malformed stream. */
     UNPARSED
   }

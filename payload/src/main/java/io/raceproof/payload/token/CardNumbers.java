@@ -1,5 +1,6 @@
 package io.raceproof.payload.token;
 
+import java.util.Arrays;
 import io.raceproof.payload.format.Ascii;
 import java.util.HexFormat;
 
@@ -9,6 +10,8 @@ public final class CardNumbers {
   private static final int MAX_DIGIT_COUNT = 19;
   private static final String SEPARATORS = " -._/+\t";
 
+  private static final int MAX_SEPARATOR_COUNT = 3;
+  private static final byte LATIN_1_NO_BREAK_SPACE = (byte) 0xa0;
   private static final int MIN_HEX_CONTEXT_LENGTH = 4;
 
   private CardNumbers() {}
@@ -37,9 +40,10 @@ public final class CardNumbers {
     }
     byte[] digits = new byte[MAX_DIGIT_COUNT];
     int count = 0;
-    int separator = -1;
+    int separatorStart = index;
+    int separatorLength = 0;
     boolean usualGroups = true;
-    for (int position = index, groupCount = 1; ; position++, groupCount++) {
+    for (int position = index, groupCount = 1; ; position += separatorLength, groupCount++) {
       int groupStart = position;
       for (; position < end && Ascii.isDigit(text[position]); position++) {
         if (count == MAX_DIGIT_COUNT) {
@@ -48,7 +52,7 @@ public final class CardNumbers {
         digits[count++] = text[position];
       }
       int groupLength = position - groupStart;
-      boolean decimal = separator == '.' && groupCount == 2;
+      boolean decimal = separatorLength == 1 && text[separatorStart] == '.' && groupCount == 2;
       if (groupLength > 0
           && count >= MIN_DIGIT_COUNT
           && !decimal
@@ -58,15 +62,33 @@ public final class CardNumbers {
         return isPartOfOtherValue(text, start, index, position, end) ? -1 : position;
       }
       usualGroups &= groupLength >= 4 && groupLength <= 6;
+      int length = measureSeparator(text, position, end);
       if (groupLength < 2
-          || position == end
-          || (separator < 0
-              ? SEPARATORS.indexOf(text[position]) < 0
-              : text[position] != separator)) {
+          || length == 0
+          || (length > 1 && groupLength < 4)
+          || (groupCount > 1
+              && !Arrays.equals(text, position, position + length, text, separatorStart, separatorStart + separatorLength))) {
         return -1;
       }
-      separator = text[position];
+      separatorStart = position;
+      separatorLength = length;
     }
+  }
+
+  /** Returns the length of the up to three separators at {@code start}. */
+  private static int measureSeparator(byte[] text, int start, int end) {
+    int index = start;
+    for (int count = 0; count < MAX_SEPARATOR_COUNT && index < end; count++) {
+      if (SEPARATORS.indexOf(text[index]) >= 0 || text[index] == LATIN_1_NO_BREAK_SPACE) {
+        index++;
+      } else if (Ascii.hasPrefix(text, index, end, "\302\240")) {
+        index += 2;
+      } else if (index + 2 < end && Ascii.hasPrefix(text, index, end, "\342\200")) {
+        // U+2000 to U+203F, which hold the typographic spaces and dashes.
+        index += 3;
+      }
+    }
+    return index - start;
   }
 
   /** Whether {@code [from, to)} is a decimal fraction, or lies in a UUID or a hexadecimal id. */

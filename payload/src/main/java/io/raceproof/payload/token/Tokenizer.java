@@ -1,5 +1,7 @@
 package io.raceproof.payload.token;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 import io.raceproof.payload.format.Ascii;
@@ -17,6 +19,9 @@ public final class Tokenizer {
   /** The national and the international form of a phone number have these digits in common. */
   private static final int SUBSCRIBER_DIGIT_COUNT = 8;
 
+  private static final int DATE_LENGTH = 10;
+  private static final Pattern YEAR_FIRST_DATE =
+      Pattern.compile("(?:19|20)\\d\\d([/.]?)(?:0[1-9]|1[0-2])\\1(?:0[1-9]|[12]\\d|3[01])");
   private static final int MONTH_COUNT = 12;
   private static final int MIN_MONTH_LENGTH = 28;
 
@@ -59,6 +64,16 @@ public final class Tokenizer {
       permuteDate(token);
     } else if (Shapes.isYearLastDate(token, 0, length)) {
       permuteYearLastDate(token);
+    } else if (length <= DATE_LENGTH && YEAR_FIRST_DATE.matcher(new String(token, ISO_8859_1)).matches()) {
+      byte[] date = "0000-00-00".getBytes(ISO_8859_1);
+      writeDigits(Shapes.removePunctuation(token, 0, length), date);
+      permuteDate(date);
+      writeDigits(Shapes.removePunctuation(date, 0, date.length), token);
+    } else if (length > 0 && CardNumbers.matchCard(token, 0, 0, length) == length) {
+      // Its separators may be non-ASCII.
+      byte[] digits = new String(token, ISO_8859_1).replaceAll("\\D", "").getBytes(ISO_8859_1);
+      permuteSymbols(digits);
+      writeDigits(digits, token);
     } else {
       byte[] symbols = Shapes.removePunctuation(token, 0, length);
       permuteSymbols(symbols);
@@ -113,6 +128,15 @@ public final class Tokenizer {
     for (int index = 0; index < 2; index++) {
       writeTwoDigits(
           date, 3 * index, symbols[index] + 1 + (radixes[index] == MONTH_COUNT ? 0 : MONTH_COUNT));
+    }
+  }
+
+  /** Overwrites the digits in {@code text} with {@code digits}, in order. */
+  private static void writeDigits(byte[] digits, byte[] text) {
+    for (int index = 0, count = 0; index < text.length; index++) {
+      if (Ascii.isDigit(text[index])) {
+        text[index] = digits[count++];
+      }
     }
   }
 

@@ -138,7 +138,7 @@ final class RecordRewriter implements ValueRewriter {
         : operations.computeIfAbsent(
             event.operation(),
             original -> {
-              Operation operation = OperationRewriting.rewriteOperation(event, this, this);
+              Operation operation = rewriteParts(event);
               return operation
                   .withTarget(rewriteText("", operation.target()))
                   .withContent(
@@ -146,6 +146,15 @@ final class RecordRewriter implements ValueRewriter {
                       rewriter.rewriteEncoded(operation.response()),
                       rewriter.rewriteEncoded(operation.seedHints()));
             });
+  }
+
+  private Operation rewriteParts(Event event) {
+    try {
+      return OperationRewriting.rewriteOperation(event, this, this);
+    } catch (RuntimeException undecodable) {
+      Operation operation = event.operation();
+      return operation.withContent(rewriteValue("", operation.request()), rewriteValue("", operation.response()), rewriteValue("", operation.seedHints()));
+    }
   }
 
   private static @Nullable Object readComponent(Record record, RecordComponent component) {

@@ -96,11 +96,21 @@ final class SecretScanner {
 
   void scanEvent(Event event) {
     Operation operation = event.operation();
-    Protocol protocol = operation.protocol();
-    if (protocol == Protocol.RUNTIME
+    if (operation.protocol() == Protocol.RUNTIME
         || !scannedHashes.add(hashContent(operation.request(), operation.response()))) {
       return;
     }
+    try {
+      scanParts(event);
+    } catch (RuntimeException undecodable) {
+      scanField("", operation.request());
+      scanField("", operation.response());
+    }
+  }
+
+  private void scanParts(Event event) {
+    Operation operation = event.operation();
+    Protocol protocol = operation.protocol();
     Redactor redactor = createRedactor();
     if (protocol == Protocol.HTTP || protocol == Protocol.GRPC) {
       scanExchange(operation);

@@ -24,6 +24,13 @@ final class SqlRedaction {
   private static final Pattern COMPARISON_END =
       Pattern.compile("(?i)(?:=|like|\\bin\\b)[\\s\\w(?|]*$");
 
+  private static final Pattern INSERT = Pattern.compile("(?i)\\binsert\\b");
+  private static final Pattern WRITE = Pattern.compile("(?i)\\b(?:insert|merge|replace|set)\\b");
+  private static final Pattern INDIRECT_SOURCE =
+      Pattern.compile("(?i)\\( ?(?:values|select)\\b|\\b(?:from|using|join) \\w+ ?\\(");
+  private static final int MAX_OPERATOR_LENGTH = 8;
+  private static final Pattern COMPARED_SLOT = Pattern.compile("(?i)(?:[=<>]|like|\\bin) ?\\(?$");
+
   /** A text whose name the catalog does not give may be a secret. */
   private static final String SECRET_NAME = "secret";
 
@@ -55,6 +62,7 @@ final class SqlRedaction {
     List<SqlValue> values = new ArrayList<>(columns.length);
     String template = statement.template();
     String[] positionalNames = listPositionalNames(template, model, columns);
+    List<String> writtenColumns = listIndirectColumns(template);
     Matcher boundary = CLAUSE_BOUNDARY.matcher(template);
     int slotOffset = 0;
     int clauseStart = 0;
@@ -63,7 +71,7 @@ final class SqlRedaction {
       slotOffset = Math.max(slotOffset, template.indexOf('?', index == 0 ? 0 : slotOffset + 1));
       boolean text = statement.getValue(index).type() == SqlValue.Type.TEXT;
       // A number inside an expression, such as a hash's cost, is no value of the column.
-      if (columns[index].startsWith("#") || text || model.kind() == StatementModel.Kind.UNPARSED) {
+      if (columns[index].startsWith("#") || text || !model.kind().isInsert()) {
         columns[index] =
             text && positionalNames[index].equals(PositionalNames.UNKNOWN_NAME)
                 ? SECRET_NAME
@@ -81,7 +89,13 @@ final class SqlRedaction {
                 template.substring(
                     slotOffset, Math.min(clauseEnd, slotOffset + MAX_CLAUSE_LENGTH)));
       }
-      values.add(redactValue(columns[index], statement.getValue(index)));
+      SqlValue value = statement.getValue(index);
+      boolean sourceCell =
+          !writtenColumns.isEmpty()
+              && columns[index].isEmpty()
+              && (text || value.type() == SqlValue.Type.ARRAY)
+              && !COMPARED_SLOT.matcher(template).region(Math.max(0, slotOffset - MAX_OPERATOR_LENGTH), slotOffset).find();
+      values.add(sourceCell ? redactAsAny(writtenColumns, value) : redactValue(columns[index], value));
     }
     return new SqlStatement(statement.template(), values);
   }
@@ -93,8 +107,34 @@ final class SqlRedaction {
       if (Arrays.asList(names).contains("")) {
         PositionalNames.resolveSlots(template, names, catalog);
       }
+    } else if (Arrays.asList(names).contains("") && INSERT.matcher(template).find()) {
+      PositionalNames.resolveInsertedSlots(template, names, catalog);
+    }
+    if (Arrays.asList(names).contains("")) {
+      PositionalNames.resolveDerivedTables(template, names, redactor::isSensitiveField);
     }
     return names;
+  }
+
+  /**
+   * Returns the sensitive columns of a write whose values come through a subquery or a function.
+   * Any of its texts that has no name may go to one of them.
+   */
+  private List<String> listIndirectColumns(String template) {
+    return INDIRECT_SOURCE.matcher(template).find() && WRITE.matcher(template).find()
+        ? WORD_SEPARATOR.splitAsStream(template).distinct().filter(redactor::isSensitiveField).toList()
+        : List.of();
+  }
+
+  private SqlValue redactAsAny(List<String> columns, SqlValue value) {
+    if (value.type() == SqlValue.Type.ARRAY) {
+      return SqlValue.ofArray(value.listElements().stream().map(element -> redactAsAny(columns, element)).toList());
+    }
+    return columns.stream()
+        .map(column -> redactValue(column, value))
+        .filter(redacted -> !redacted.equals(value))
+        .findFirst()
+        .orElse(value);
   }
 
   private List<OutputName> listOutputNames(Execution execution) {

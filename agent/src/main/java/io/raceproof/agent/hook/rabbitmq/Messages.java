@@ -41,12 +41,20 @@ final class Messages {
       byte @Nullable [] body)
       throws IOException {
     Redactor redactor = AgentRuntime.getRedactor();
+    // The body names the values that the routing key and the properties may repeat.
+    Bytes redactedBody =
+        body == null
+            ? Bytes.EMPTY
+            : MessageBodies.redactBody(MessageBodies.copyBody(ByteBuffer.wrap(body)), redactor);
     AMQP.BasicProperties redacted = properties == null ? new AMQP.BasicProperties() : properties;
     redacted =
         redacted
             .builder()
             .correlationId(redactProperty(redacted.getCorrelationId()))
             .messageId(redactProperty(redacted.getMessageId()))
+            .replyTo(redactProperty(redacted.getReplyTo()))
+            .type(redactProperty(redacted.getType()))
+            .appId(redactProperty(redacted.getAppId()))
             .userId(redactProperty(redacted.getUserId()))
             .build();
     if (redacted.getHeaders() != null) {
@@ -56,9 +64,7 @@ final class Messages {
         exchange,
         redactor.redactText(routingKey),
         Bytes.wrap(redacted.toFrame(0, 0).getPayload()),
-        body == null
-            ? Bytes.EMPTY
-            : MessageBodies.redactBody(MessageBodies.copyBody(ByteBuffer.wrap(body)), redactor));
+        redactedBody);
   }
 
   static AMQP.BasicProperties decodeProperties(RabbitMessage message) throws IOException {

@@ -1,9 +1,10 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.hook.redis.KeyNames.Role;
+import java.util.function.Function;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
@@ -37,9 +38,13 @@ final class RedisRedaction {
 
   private static final Pattern MEMBER_READS = Pattern.compile("B?[LSZ].*");
 
+  private static final Pattern SCORE = Pattern.compile("-?[\\d.]+(?:e[-+]?\\d+)?");
+  private static final Pattern KEY_COUNT = Pattern.compile("\\d{1,6}");
+
   private static final int MAX_FIELD_NAME_LENGTH = 64;
 
   private final Redactor redactor;
+  private final KeyNames keyNames;
 
   /** Uses the current task's redactor. */
   RedisRedaction() {
@@ -48,6 +53,7 @@ final class RedisRedaction {
 
   RedisRedaction(Redactor redactor) {
     this.redactor = redactor;
+    keyNames = new KeyNames(redactor);
   }
 
   RedisRequest redactRequest(RedisRequest request) {
@@ -65,11 +71,16 @@ final class RedisRedaction {
     int bodyIndex = RedisScripts.findBodyIndex(command);
     boolean script = command.name().startsWith("EVAL") || command.name().startsWith("FCALL");
     boolean paired = FIELD_WRITES.contains(command.name());
+    List<Bytes> scriptKeys = listScriptKeys(command);
+    List<Bytes> namingKeys = scriptKeys.stream().filter(keyNames::mayNameValue).toList();
     List<Bytes> redacted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       boolean fieldValue = paired && index >= 2 && (arguments.size() - index) % 2 == 1;
-      Bytes name = fieldValue ? arguments.get(index - 1) : findKeyName(command, index);
+      Bytes name = fieldValue ? keyNames.findFieldName(arguments.get(0), arguments.get(index - 1), arguments.get(index)) : findKeyName(command, index);
       Bytes argument = arguments.get(index);
+      if (script && index >= 2 + scriptKeys.size()) {
+        name = findScriptValueName(namingKeys, argument);
+      }
       if (script && index > 2 && isSecretArgument(arguments.get(index - 1), argument)) {
         name = arguments.get(index - 1);
       }
@@ -88,34 +99,49 @@ final class RedisRedaction {
 
   /** Returns the name that a key gives to the argument at {@code index}, if that is its value. */
   private @Nullable Bytes findKeyName(RedisCommand command, int index) {
+    Bytes value = command.getArgument(index);
     int keyIndex =
         switch (command.name()) {
-          case "SET", "SETNX", "GETSET" -> index == 1 ? 0 : -1;
-          case "SETEX", "PSETEX" -> index == 2 ? 0 : -1;
+          case "SET", "SETNX", "GETSET", "APPEND" -> index == 1 ? 0 : -1;
+          case "SETEX", "PSETEX", "SETRANGE" -> index == 2 ? 0 : -1;
           case "MSET", "MSETNX" -> index % 2 == 1 ? index - 1 : -1;
           default -> -1;
         };
-    return keyIndex < 0 ? null : findValueName(command.getArgument(keyIndex));
+    if (keyIndex >= 0) {
+      return keyNames.findName(command.getArgument(keyIndex), Role.STRING, value);
+    }
+    boolean member =
+        switch (command.name()) {
+          case "LPUSH", "RPUSH", "LPUSHX", "RPUSHX", "SADD", "SREM", "SISMEMBER", "SMISMEMBER", "ZREM", "ZMSCORE" -> index >= 1;
+          case "LPOS", "ZSCORE", "ZRANK", "ZREVRANK" -> index == 1;
+          case "LSET", "LREM", "LINSERT", "SMOVE", "ZINCRBY" -> index >= 2;
+          case "ZADD" -> index >= 2 && (command.arguments().size() - index) % 2 == 1;
+          default -> false;
+        };
+    return member ? findMemberName(command.getArgument(0), command.name().startsWith("Z"), value) : null;
   }
 
-  /**
-   * Returns the segment of {@code key} that names its value: the first of {@code otp:7}, the second
-   * of {@code auth:otp:7}, and the last of {@code user:7:pin}. Any other segment names an id, as in
-   * {@code balance:phone:7}.
-   */
-  private @Nullable Bytes findValueName(Bytes key) {
-    String[] segments = CodecStrings.decodeName(key).split(":", -1);
-    String last = segments[segments.length - 1];
-    if (segments.length == 2) {
-      return Bytes.ofUtf8(segments[0]);
+  /** A number in a sorted set's reply may be a score. */
+  private @Nullable Bytes findMemberName(Bytes key, boolean sorted, Bytes value) {
+    return sorted && SCORE.matcher(value.toUtf8()).matches() ? null : keyNames.findName(key, Role.MEMBER, value);
+  }
+
+  private @Nullable Bytes findScriptValueName(List<Bytes> keys, Bytes value) {
+    for (Bytes key : keys) {
+      Bytes name = keyNames.findName(key, Role.SCRIPT_VALUE, value);
+      if (name != null) {
+        return name;
+      }
     }
-    if (KeyPattern.inferPattern(last).equals(last)) {
-      return Bytes.ofUtf8(last);
-    }
-    int nameIndex = segments.length - 2;
-    return nameIndex > 0 && redactor.isOneTimeCodeKey(segments[nameIndex - 1], segments[nameIndex])
-        ? Bytes.ofUtf8(segments[nameIndex])
-        : null;
+    return null;
+  }
+
+  private static List<Bytes> listScriptKeys(RedisCommand command) {
+    List<Bytes> arguments = command.arguments();
+    String count = RedisScripts.isScript(command) && arguments.size() > 2 ? arguments.get(1).toUtf8() : "";
+    return KEY_COUNT.matcher(count).matches()
+        ? arguments.subList(2, Math.min(arguments.size(), 2 + Integer.parseInt(count)))
+        : List.of();
   }
 
   RedisValue redactReply(RedisRequest request, RedisValue reply) {
@@ -130,25 +156,47 @@ final class RedisRedaction {
       return redactValue(reply);
     }
     RedisCommand command = request.commands().get(0);
+    if (command.arguments().isEmpty()) {
+      return redactValue(reply);
+    }
+    Bytes key = command.getArgument(0);
     if (reply instanceof RedisValue.Array values && command.name().equals("HMGET")) {
-      return mapElements(
-          values, (index, value) -> redactNamedValue(command.getArgument(index + 1), value));
+      return mapElements(values, (index, value) -> redactHashValue(key, command.getArgument(index + 1), value));
+    } else if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
+      return mapElements(values, (index, value) -> redactString(command.getArgument(index), value));
+    } else if (MEMBER_READS.matcher(command.name()).matches() && !command.name().equals("SET")) {
+      // A blocking pop repeats its key.
+      return redactMembers(
+          value -> command.arguments().contains(value) && command.name().startsWith("B") ? null : findMemberName(key, command.name().contains("Z"), value), reply);
+    } else if (STRING_READS.contains(command.name())) {
+      return redactString(key, reply);
+    } else if (FIELD_READS.contains(command.name()) && command.arguments().size() >= 2) {
+      return redactHashValue(key, command.getArgument(1), reply);
+    } else if (command.name().equals("HVALS")) {
+      return redactMembers(value -> keyNames.findName(key, Role.MEMBER, value), reply);
+    } else if (reply instanceof RedisValue.Text text) {
+      return redactNamedValue(findScriptValueName(listScriptKeys(command), text.value()), reply);
     }
-    if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
-      return mapElements(
-          values,
-          (index, value) -> redactNamedValue(findValueName(command.getArgument(index)), value));
-    } else if (reply instanceof RedisValue.Array
-        && MEMBER_READS.matcher(command.name()).matches()) {
-      return redactMembers(null, reply);
-    } else if (STRING_READS.contains(command.name()) && !command.arguments().isEmpty()) {
-      return redactNamedValue(findValueName(command.getArgument(0)), reply);
-    }
-    return redactNamedValue(
-        FIELD_READS.contains(command.name()) && command.arguments().size() >= 2
-            ? command.getArgument(1)
-            : null,
-        reply);
+    return command.name().startsWith("H") ? redactHash(key, reply) : redactValue(reply);
+  }
+
+  private RedisValue redactString(Bytes key, RedisValue reply) {
+    return redactMembers(value -> keyNames.findName(key, Role.STRING, value), reply);
+  }
+
+  private RedisValue redactHashValue(Bytes key, Bytes field, RedisValue reply) {
+    return redactMembers(value -> keyNames.findFieldName(key, field, value), reply);
+  }
+
+  private RedisValue redactHash(Bytes key, RedisValue reply) {
+    return reply instanceof RedisValue.Array array
+        ? mapElements(
+            array,
+            (index, element) ->
+                index % 2 == 1 && element instanceof RedisValue.Text && array.elements().get(index - 1) instanceof RedisValue.Text field
+                    ? redactHashValue(key, field.value(), element)
+                    : redactHash(key, element))
+        : redactValue(reply);
   }
 
   /** Redacts the reply to a {@link PreImageProbe} as the equivalent reads would be. */
@@ -161,20 +209,25 @@ final class RedisRedaction {
   private RedisValue redactImage(RedisValue image) {
     List<RedisValue> parts = image.asList();
     String type = parts.get(1).asBytes().toUtf8();
-    Bytes name = type.equals("string") ? findValueName(parts.get(0).asBytes()) : null;
+    Bytes key = parts.get(0).asBytes();
     return mapElements(
         new RedisValue.Array(parts),
         (index, part) ->
-            part instanceof RedisValue.Array && !type.equals("hash")
-                ? redactMembers(name, part)
-                : redactValue(part));
+            !(part instanceof RedisValue.Array)
+                ? redactValue(part)
+                : switch (type) {
+                  case "string" -> redactString(key, part);
+                  case "hash" -> redactHash(key, part);
+                  case "stream" -> redactMembers(value -> null, part);
+                  default -> redactMembers(value -> findMemberName(key, type.equals("zset"), value), part);
+                });
   }
 
   /** A member does not name the score or member that follows it. */
-  private RedisValue redactMembers(@Nullable Bytes name, RedisValue value) {
+  private RedisValue redactMembers(Function<Bytes, @Nullable Bytes> names, RedisValue value) {
     return value instanceof RedisValue.Array array
-        ? mapElements(array, (index, element) -> redactMembers(name, element))
-        : redactNamedValue(name, value);
+        ? mapElements(array, (index, element) -> redactMembers(names, element))
+        : redactNamedValue(value instanceof RedisValue.Text text ? names.apply(text.value()) : null, value);
   }
 
   RedisValue redactValue(RedisValue value) {
