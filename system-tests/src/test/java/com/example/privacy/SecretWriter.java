@@ -17,7 +17,8 @@ public final class SecretWriter {
   public static final String PASSWORD_HASH = "$2b$10$Zq8vLw3NkT5yHs1RmXo7Ue";
   public static final String TOTP_SECRET = "JBSWY3DPEHPK3PXP";
   public static final String PIN = "73920415";
-  public static final List<String> COMPUTED_SECRETS = List.of(PRODUCTION_KEY, "Zq8vLw3NkT5yHs1RmXo7Ue", TOTP_SECRET, PIN);
+  public static final List<String> COMPUTED_SECRETS =
+      List.of(PRODUCTION_KEY, "Zq8vLw3NkT5yHs1RmXo7Ue", TOTP_SECRET, PIN);
 
   private SecretWriter() {}
 
@@ -26,9 +27,13 @@ public final class SecretWriter {
     String key = System.getenv().getOrDefault(KEY_VARIABLE, PRODUCTION_KEY);
     redis.hset("gateway", "api_key", key);
     redis.set("user:9:pin", PIN);
-    redis.set("factor:9", Base64.getEncoder().encodeToString(("{\"totp_secret\":\"" + TOTP_SECRET + "\"}").getBytes(UTF_8)));
+    redis.set(
+        "factor:9",
+        Base64.getEncoder()
+            .encodeToString(("{\"totp_secret\":\"" + TOTP_SECRET + "\"}").getBytes(UTF_8)));
     try (Connection connection = DriverManager.getConnection(databaseUrl, "root", "");
-        PreparedStatement update = connection.prepareStatement("UPDATE people SET password = ? WHERE id = -9")) {
+        PreparedStatement update =
+            connection.prepareStatement("UPDATE people SET password = ? WHERE id = -9")) {
       update.setString(1, PASSWORD_HASH);
       update.executeUpdate();
     }

@@ -1,23 +1,24 @@
 package io.raceproof.agent.redact;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.raceproof.payload.format.EmbeddedDocuments.Range;
-import io.raceproof.payload.format.EmbeddedDocuments;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.Locale;
-import java.util.List;
+
 import io.raceproof.agent.redact.EntryCredentials.Source;
 import io.raceproof.agent.redact.NameClassifier.Name;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.CsvFormat;
 import io.raceproof.payload.format.DocumentVisitor;
 import io.raceproof.payload.format.Edits;
+import io.raceproof.payload.format.EmbeddedDocuments;
+import io.raceproof.payload.format.EmbeddedDocuments.Range;
 import io.raceproof.payload.format.Format;
 import io.raceproof.payload.format.NestingBudget;
 import io.raceproof.payload.token.Tokenizer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
 final class DocumentRedaction implements DocumentVisitor {
-  private static final Pattern DATE_ARRAY = Pattern.compile("([12]\\d{3})\\s*,\\s*([1-9]\\d?)\\s*,\\s*([1-9]\\d?)\\s*[],]");
+  private static final Pattern DATE_ARRAY =
+      Pattern.compile("([12]\\d{3})\\s*,\\s*([1-9]\\d?)\\s*,\\s*([1-9]\\d?)\\s*[],]");
   private static final int MAX_DATE_ARRAY_LENGTH = 96;
 
   final Tokenizer tokenizer;
@@ -95,7 +97,9 @@ final class DocumentRedaction implements DocumentVisitor {
     malformed = false;
     byte[] redacted = format.visitDocument(text, start, end, this);
     container = outer;
-    if (malformed && (format.isCompressed() || (format == Format.JAVA_SERIALIZATION && hasSensitiveWord(text, start, end)))) {
+    if (malformed
+        && (format.isCompressed()
+            || (format == Format.JAVA_SERIALIZATION && hasSensitiveWord(text, start, end)))) {
       // What cannot be inspected is not recorded.
       redacted = new byte[0];
     } else if ((malformed || (format == Format.PROTOBUF && redacted == null))
@@ -124,16 +128,19 @@ final class DocumentRedaction implements DocumentVisitor {
 
   /** Redacts plain text, in which lines may start documents. */
   private byte @Nullable [] redactLines(Sensitivity sensitivity, byte[] text, int start, int end) {
-    List<Range> documents = sensitivity.isSensitive() ? List.of() : EmbeddedDocuments.listRanges(text, start, end);
+    List<Range> documents =
+        sensitivity.isSensitive() ? List.of() : EmbeddedDocuments.listRanges(text, start, end);
     if (documents.isEmpty()) {
       return redactScalar(sensitivity, text, start, end);
     }
     Edits edits = new Edits(text, start, end);
     int index = start;
     for (Range document : documents) {
-      edits.replaceRange(index, document.start(), redactScalar(Sensitivity.NONE, text, index, document.start()));
+      edits.replaceRange(
+          index, document.start(), redactScalar(Sensitivity.NONE, text, index, document.start()));
       index = document.end();
-      edits.replaceRange(document.start(), index, redactEmbedded(Sensitivity.NONE, text, document.start(), index));
+      edits.replaceRange(
+          document.start(), index, redactEmbedded(Sensitivity.NONE, text, document.start(), index));
     }
     edits.replaceRange(index, end, redactScalar(Sensitivity.NONE, text, index, end));
     return edits.buildResult();
@@ -284,7 +291,8 @@ final class DocumentRedaction implements DocumentVisitor {
       }
       return redactRange(sensitivity, text, start, end);
     } else if (type == ValueType.NUMBER) {
-      if (sensitivity == Sensitivity.PERSONAL && (!dateParts.isEmpty() || startDateArray(text, start))) {
+      if (sensitivity == Sensitivity.PERSONAL
+          && (!dateParts.isEmpty() || startDateArray(text, start))) {
         return dateParts.remove().getBytes(ISO_8859_1);
       }
       return sensitivity.isSensitive() || end - start >= EntryCredentials.MIN_UNIQUE_LENGTH
@@ -312,13 +320,23 @@ final class DocumentRedaction implements DocumentVisitor {
 
   /** Queues the token of {@code [1983,11,27]}, Jackson's form of a date, if it starts here. */
   private boolean startDateArray(byte[] text, int start) {
-    Matcher array = DATE_ARRAY.matcher(new String(text, start, Math.min(text.length - start, MAX_DATE_ARRAY_LENGTH), ISO_8859_1));
+    Matcher array =
+        DATE_ARRAY.matcher(
+            new String(
+                text, start, Math.min(text.length - start, MAX_DATE_ARRAY_LENGTH), ISO_8859_1));
     if (!array.lookingAt()) {
       return false;
     }
     byte[] date =
-        String.format(Locale.ROOT, "%s-%02d-%02d", array.group(1), Integer.parseInt(array.group(2)), Integer.parseInt(array.group(3))).getBytes(ISO_8859_1);
-    for (String part : new String(tokenizer.createToken(date, 0, date.length), ISO_8859_1).split("-", -1)) {
+        String.format(
+                Locale.ROOT,
+                "%s-%02d-%02d",
+                array.group(1),
+                Integer.parseInt(array.group(2)),
+                Integer.parseInt(array.group(3)))
+            .getBytes(ISO_8859_1);
+    for (String part :
+        new String(tokenizer.createToken(date, 0, date.length), ISO_8859_1).split("-", -1)) {
       dateParts.add(Integer.valueOf(part).toString());
     }
     return true;

@@ -1,12 +1,12 @@
 package io.raceproof.agent.redact;
 
-import io.raceproof.payload.token.Tokenizer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.Edits;
 import io.raceproof.payload.format.PercentEncoding;
 import io.raceproof.payload.token.Shapes;
+import io.raceproof.payload.token.Tokenizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -270,7 +270,10 @@ public final class EntryCredentials {
     int overflowEnd = Ascii.isAlphanumeric(previous) ? -1 : matchOverflow(text, index, end);
     if (tokenizer != null
         && overflowEnd - index > token.length()
-        && isDelimited(new String(text, index, overflowEnd - index, ISO_8859_1), previous, overflowEnd < end ? text[overflowEnd] : 0)) {
+        && isDelimited(
+            new String(text, index, overflowEnd - index, ISO_8859_1),
+            previous,
+            overflowEnd < end ? text[overflowEnd] : 0)) {
       return tokenizer.createToken(text, index, overflowEnd);
     }
     return token.isEmpty() ? null : token.getBytes(ISO_8859_1);
@@ -287,7 +290,8 @@ public final class EntryCredentials {
       return secret.length() >= MIN_WORD_LENGTH;
     }
     // A plain word may also be a key's prefix or a column, so it counts only where data stands.
-    boolean properName = Ascii.isUpperCase(secret.charAt(0)) && !Ascii.isUpperCase(secret.charAt(1));
+    boolean properName =
+        Ascii.isUpperCase(secret.charAt(0)) && !Ascii.isUpperCase(secret.charAt(1));
     boolean quoted = (previous == '[' && next == ']') || (previous == '\'' && next == '\'');
     boolean segment = previous == ':' || previous == '/' || previous == '=';
     return secret.length() >= MIN_UNIQUE_WORD_LENGTH

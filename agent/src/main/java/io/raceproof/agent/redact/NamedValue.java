@@ -1,10 +1,11 @@
 package io.raceproof.agent.redact;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
+
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.token.CardNumbers;
 import io.raceproof.payload.token.Shapes;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ record NamedValue(Sensitivity sensitivity, int start, int end) {
   private static final int MAX_URL_PART_LENGTH = 2048;
 
   private static final int MAX_WEBHOOK_PREFIX_LENGTH = 160;
-  private static final Pattern WEBHOOK_PREFIX = Pattern.compile("(?i:hook)[\\w./:@-]*+$|/services/T\\w++/B\\w++$");
+  private static final Pattern WEBHOOK_PREFIX =
+      Pattern.compile("(?i:hook)[\\w./:@-]*+$|/services/T\\w++/B\\w++$");
 
   static boolean isSeparator(int character) {
     return character == '=' || character == ':' || character == '/' || character == '>';

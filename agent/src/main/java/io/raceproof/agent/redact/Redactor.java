@@ -1,6 +1,5 @@
 package io.raceproof.agent.redact;
 
-import java.util.function.Consumer;
 import io.raceproof.payload.format.ProtobufFormat;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,9 @@ public final class Redactor {
     return new Redactor(key.strip().getBytes(StandardCharsets.UTF_8), configuredFields);
   }
 
-  /** Returns a redactor that only serves to pass each value that it replaces to {@code listener}. */
+  /**
+   * Returns a redactor that only serves to pass each value that it replaces to {@code listener}.
+   */
   public static Redactor createObserved(List<String> configuredFields, Consumer<byte[]> listener) {
     return new Redactor(configuredFields, new Tokenizer(new byte[1], listener));
   }
@@ -197,7 +199,9 @@ public final class Redactor {
 
   /** Whether {@code name} is that of a password, key, token or code, or is configured. */
   public boolean isCredentialField(String name) {
-    return isSecretField(name) || isCodeField(name) || names.classifyName(name) == Sensitivity.TOKEN;
+    return isSecretField(name)
+        || isCodeField(name)
+        || names.classifyName(name) == Sensitivity.TOKEN;
   }
 
   /** Whether a short number under {@code name} is a secret. */

@@ -44,7 +44,8 @@ class FailClosedTest {
         IntStream.range(0, 2000).mapToObj(index -> "" + (536_000_000 + index * 7919)).toList();
     String body =
         redactor.redactText(
-            numbers.stream().collect(Collectors.joining("\"},{\"ssn\":\"", "[{\"ssn\":\"", "\"}]")));
+            numbers.stream()
+                .collect(Collectors.joining("\"},{\"ssn\":\"", "[{\"ssn\":\"", "\"}]")));
 
     for (String number : numbers) {
       String token = redactor.redactText("applicant:" + number).substring("applicant:".length());
@@ -56,7 +57,8 @@ class FailClosedTest {
 
   @Test
   void replacesCopiesThatConsistOfLetters() {
-    redactor.redactText("{\"password\":\"hunterhunter\",\"pwd\":\"wallet\",\"surname\":\"Okafor\"}");
+    redactor.redactText(
+        "{\"password\":\"hunterhunter\",\"pwd\":\"wallet\",\"surname\":\"Okafor\"}");
 
     assertThat(redactor.redactText("rejected value [hunterhunter]")).doesNotContain("hunter");
     assertThat(redactor.redactText("directory:Okafor")).doesNotContain("Okafor");

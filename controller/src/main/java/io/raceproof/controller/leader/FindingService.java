@@ -168,12 +168,18 @@ final class FindingService implements FindingStore {
   @Override
   public void deleteFinding(String id) throws IOException {
     // Throws for an unknown id.
-    Optional<String> groupId = access.readLinearizable(state -> findGroup(state, id)
+    Optional<String> groupId =
+        access.readLinearizable(
+            state ->
+                findGroup(state, id)
                     .filter(group -> group.reports().size() > 1)
                     .map(group -> group.reports().get(0).getId()));
     if (groupId.isPresent() && id.startsWith(groupId.get() + "-")) {
       throw new IllegalArgumentException(
-          id + " is one variant of a report, and cannot be deleted alone; deleting " + groupId.get() + " removes all variants");
+          id
+              + " is one variant of a report, and cannot be deleted alone; deleting "
+              + groupId.get()
+              + " removes all variants");
     }
     for (String memberId :
         Stream.concat(listSameQuestion(id).stream().map(Finding::id), Stream.of(id))

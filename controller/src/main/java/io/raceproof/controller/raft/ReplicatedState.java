@@ -18,7 +18,8 @@ public interface ReplicatedState {
   void resetState() throws IOException;
 
   /**
-   * Returns whether a command since the previous call has deleted data, which the earlier snapshots and log segments must then lose too.
+   * Returns whether a command since the previous call has deleted data, which the earlier snapshots
+   * and log segments must then lose too.
    */
   default boolean takeErasureRequest() {
     return false;

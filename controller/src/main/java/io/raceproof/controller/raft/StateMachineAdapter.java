@@ -1,6 +1,5 @@
 package io.raceproof.controller.raft;
 
-import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.raceproof.protocol.io.Directories;
@@ -22,6 +21,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -60,9 +60,13 @@ final class StateMachineAdapter extends BaseStateMachine {
     this.state = state;
   }
 
-  /** Whether the log has outgrown the last snapshot, which keeps write amplification below two, or holds deleted data. */
+  /**
+   * Whether the log has outgrown the last snapshot, which keeps write amplification below two, or
+   * holds deleted data.
+   */
   boolean isSnapshotDue() {
-    return erasureDue || logBytesSinceSnapshot.get() > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes);
+    return erasureDue
+        || logBytesSinceSnapshot.get() > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes);
   }
 
   boolean hasFailed() {

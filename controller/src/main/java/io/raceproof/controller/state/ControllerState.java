@@ -1,7 +1,5 @@
 package io.raceproof.controller.state;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Objects;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.ReplicatedState;
@@ -15,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -49,7 +49,12 @@ public final class ControllerState implements ReplicatedState {
 
     static Tables createEmpty() {
       return new Tables(
-          new Membership(), new Roster(), new SignatureTable(), new JobTable(), new ReportTable(), new DeletionTable());
+          new Membership(),
+          new Roster(),
+          new SignatureTable(),
+          new JobTable(),
+          new ReportTable(),
+          new DeletionTable());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.raceproof.controller.state;
 
-
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.Collection;

@@ -1,16 +1,16 @@
 package io.raceproof.controller.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.time.Instant;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that span signatures, jobs and reports. After each, every candidate job's signature
@@ -173,7 +173,8 @@ final class ReplayTransitions {
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
-    List<String> causeIds = listCauseIds(Report.ProofSummary.of(job, command.proof(), command.at()));
+    List<String> causeIds =
+        listCauseIds(Report.ProofSummary.of(job, command.proof(), command.at()));
     if (deletions.precedesDeletion(job.witness(), causeIds)) {
       // Another signature of a deleted report, which was not yet proven then.
       if (history.findReport(reports).isEmpty() && jobs.listGroupJobs(history.getId()).isEmpty()) {

@@ -1,7 +1,5 @@
 package io.raceproof.controller.leader;
 
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
 import static io.raceproof.controller.leader.Samples.REFUTED;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
@@ -23,6 +21,8 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,9 +1,9 @@
 package io.raceproof.controller.leader;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.ReplayJob;

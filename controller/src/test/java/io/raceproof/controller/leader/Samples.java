@@ -1,6 +1,5 @@
 package io.raceproof.controller.leader;
 
-import java.time.Instant;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
@@ -33,6 +32,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -68,7 +68,16 @@ final class Samples {
   static Witness createAnomalyAt(long signature, Instant time) {
     Witness base = createAnomaly(signature);
     long micros = time.toEpochMilli() * 1000;
-    return new Witness(base.signature(), base.classId(), base.anomaly(), base.keyHash(), base.first(), base.second(), List.of(), micros, micros + 10);
+    return new Witness(
+        base.signature(),
+        base.classId(),
+        base.anomaly(),
+        base.keyHash(),
+        base.first(),
+        base.second(),
+        List.of(),
+        micros,
+        micros + 10);
   }
 
   static Candidate createCandidate(

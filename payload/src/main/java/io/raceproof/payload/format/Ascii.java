@@ -19,8 +19,7 @@ public final class Ascii {
   public static String foldCase(String word) {
     char[] folded = word.toCharArray();
     for (int index = 0; index < folded.length; index++) {
-      folded[index] =
-          isUpperCase(folded[index]) ? (char) (folded[index] | 0x20) : folded[index];
+      folded[index] = isUpperCase(folded[index]) ? (char) (folded[index] | 0x20) : folded[index];
     }
     return new String(folded);
   }

@@ -1,8 +1,8 @@
 package io.raceproof.payload.format;
 
-import java.util.ArrayList;
 import io.raceproof.payload.format.DocumentVisitor.ValueType;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,10 @@ public record CsvFormat(List<String> columnNames, char separator, int headerEnd)
 
   /** A line with a brace, a tag or an assignment names its own values. */
   private static boolean isHeaderCharacter(byte character) {
-    return character < 0 || character == '\t' || character == '\r' || (character >= ' ' && "{<=".indexOf(character) < 0);
+    return character < 0
+        || character == '\t'
+        || character == '\r'
+        || (character >= ' ' && "{<=".indexOf(character) < 0);
   }
 
   /** As {@link Format#visitDocument}, for {@code text[headerEnd, end)}. */

@@ -13,10 +13,12 @@ public final class EmbeddedDocuments {
   public record Range(int start, int end) {}
 
   /**
-   * Lists a multipart body after its preamble, or else the JSON of server-sent events and of JSON lines. None starts at {@code start}.
+   * Lists a multipart body after its preamble, or else the JSON of server-sent events and of JSON
+   * lines. None starts at {@code start}.
    */
   public static List<Range> listRanges(byte[] text, int start, int end) {
-    if (Ascii.findText(text, start, end, "\n") == end && !Ascii.hasPrefix(text, start, end, EVENT_PREFIX)) {
+    if (Ascii.findText(text, start, end, "\n") == end
+        && !Ascii.hasPrefix(text, start, end, EVENT_PREFIX)) {
       return List.of();
     }
     int boundary = MultipartFormat.findFirstBoundary(text, start, end);
@@ -30,7 +32,9 @@ public final class EmbeddedDocuments {
           Ascii.hasPrefix(text, lineStart, lineEnd, EVENT_PREFIX)
               ? Ascii.skipWhitespace(text, lineStart + EVENT_PREFIX.length(), lineEnd)
               : lineStart;
-      if (first > start && (Ascii.hasPrefix(text, first, lineEnd, "{\"") || Ascii.hasPrefix(text, first, lineEnd, "[{\""))) {
+      if (first > start
+          && (Ascii.hasPrefix(text, first, lineEnd, "{\"")
+              || Ascii.hasPrefix(text, first, lineEnd, "[{\""))) {
         ranges.add(new Range(first, lineEnd));
       }
       lineStart = lineEnd + 1;

@@ -33,8 +33,15 @@ final class MultipartFormat {
   static int findFirstBoundary(byte[] text, int start, int end) {
     int boundary = Math.min(end, Ascii.findText(text, start, end, "\n--") + 1);
     int headerStart = Math.min(end, Ascii.findText(text, boundary, end, "\n") + 1);
-    String header = new String(text, headerStart, Math.min(end - headerStart, PART_HEADER_PREFIX.length()), ISO_8859_1);
-    return header.equalsIgnoreCase(PART_HEADER_PREFIX) && isMultipart(text, boundary, end) ? boundary : end;
+    String header =
+        new String(
+            text,
+            headerStart,
+            Math.min(end - headerStart, PART_HEADER_PREFIX.length()),
+            ISO_8859_1);
+    return header.equalsIgnoreCase(PART_HEADER_PREFIX) && isMultipart(text, boundary, end)
+        ? boundary
+        : end;
   }
 
   static byte @Nullable [] visitDocument(byte[] text, int start, int end, DocumentVisitor visitor) {

@@ -29,7 +29,10 @@ final class SerializationFormat {
       boolean integer = value.kind() == StreamValue.Kind.INTEGER;
       byte[] bytes = Arrays.copyOfRange(stream, value.start(), value.end());
       boolean characters = value.kind() == StreamValue.Kind.CHARACTERS;
-      byte[] content = integer ? new BigInteger(bytes).toString().getBytes(UTF_8) : characters ? new String(bytes, UTF_16BE).getBytes(UTF_8) : bytes;
+      byte[] content =
+          integer
+              ? new BigInteger(bytes).toString().getBytes(UTF_8)
+              : characters ? new String(bytes, UTF_16BE).getBytes(UTF_8) : bytes;
       byte[] replacement = value.kind() == StreamValue.Kind.NAME ? visitKey(bytes, visitor) : null;
       for (List<String> path : value.paths()) {
         if (replacement == null) {
@@ -45,7 +48,8 @@ final class SerializationFormat {
         edits.replaceRange(
             value.start() - value.lengthWidth(),
             value.start(),
-            encodeInteger(replacement.length / (characters ? Character.BYTES : 1), value.lengthWidth()));
+            encodeInteger(
+                replacement.length / (characters ? Character.BYTES : 1), value.lengthWidth()));
       }
       edits.replaceRange(value.start(), value.end(), replacement);
     }

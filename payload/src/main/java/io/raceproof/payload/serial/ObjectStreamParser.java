@@ -1,6 +1,5 @@
 package io.raceproof.payload.serial;
 
-import java.util.Map;
 import io.raceproof.payload.serial.SerializedObject.StringValue;
 import io.raceproof.protocol.codec.Bytes;
 import java.io.ByteArrayInputStream;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +144,10 @@ final class ObjectStreamParser implements ObjectStreamConstants {
               : field.name();
       // A singleton map and a map's entry hold the key in the preceding field.
       Object key = object.fields.get(KEY_FIELDS.getOrDefault(field.name(), ""));
-      path.add(descriptor.name().startsWith("java.util.") && key instanceof StringValue text ? text.text() : field.name());
+      path.add(
+          descriptor.name().startsWith("java.util.") && key instanceof StringValue text
+              ? text.text()
+              : field.name());
       object.fields.put(name, readValue(field.typeCode()));
       boolean bookkeeping = descriptor.name().startsWith("java.") && !name.equals("value");
       if ((field.typeCode() == 'I' || field.typeCode() == 'J') && !bookkeeping) {
@@ -218,7 +221,8 @@ final class ObjectStreamParser implements ObjectStreamConstants {
       elements.add(readValue(descriptor.name().charAt(1)));
     }
     if (descriptor.name().equals("[C") && length > 0) {
-      valuesByHandle.put(elements, addValue(StreamValue.Kind.CHARACTERS, length * Character.BYTES, Integer.BYTES));
+      valuesByHandle.put(
+          elements, addValue(StreamValue.Kind.CHARACTERS, length * Character.BYTES, Integer.BYTES));
     }
     return elements;
   }

@@ -1,7 +1,7 @@
 package io.raceproof.payload.token;
 
-import java.util.Arrays;
 import io.raceproof.payload.format.Ascii;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** Recognizes payment card numbers: 13 to 19 digits with a valid Luhn check digit. */
@@ -67,7 +67,13 @@ public final class CardNumbers {
           || length == 0
           || (length > 1 && groupLength < 4)
           || (groupCount > 1
-              && !Arrays.equals(text, position, position + length, text, separatorStart, separatorStart + separatorLength))) {
+              && !Arrays.equals(
+                  text,
+                  position,
+                  position + length,
+                  text,
+                  separatorStart,
+                  separatorStart + separatorLength))) {
         return -1;
       }
       separatorStart = position;

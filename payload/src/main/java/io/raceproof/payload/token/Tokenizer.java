@@ -1,11 +1,12 @@
 package io.raceproof.payload.token;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
+
 import io.raceproof.payload.format.Ascii;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a value's token from the key and the value alone, so that it is the same under every name
@@ -64,7 +65,8 @@ public final class Tokenizer {
       permuteDate(token);
     } else if (Shapes.isYearLastDate(token, 0, length)) {
       permuteYearLastDate(token);
-    } else if (length <= DATE_LENGTH && YEAR_FIRST_DATE.matcher(new String(token, ISO_8859_1)).matches()) {
+    } else if (length <= DATE_LENGTH
+        && YEAR_FIRST_DATE.matcher(new String(token, ISO_8859_1)).matches()) {
       byte[] date = "0000-00-00".getBytes(ISO_8859_1);
       writeDigits(Shapes.removePunctuation(token, 0, length), date);
       permuteDate(date);

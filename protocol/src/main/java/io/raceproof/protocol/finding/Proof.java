@@ -42,12 +42,50 @@ public record Proof(
   }
 
   /** Creates a proof that is not redacted yet. */
-  public Proof(Diagnosis diagnosis, @Nullable Explanation explanation, @Nullable Certificate certificate, Evidence evidence, List<Actor> actors, List<ScheduleStep> schedule, Outcome interleaved, List<Outcome> references, List<Origin> liveServices, List<StubbedCall> stubbedCalls, List<Event> borrowedEvents, List<ReaderExamples> readerExamples) {
-    this(diagnosis, explanation, certificate, evidence, actors, schedule, interleaved, references, liveServices, stubbedCalls, borrowedEvents, readerExamples, false);
+  public Proof(
+      Diagnosis diagnosis,
+      @Nullable Explanation explanation,
+      @Nullable Certificate certificate,
+      Evidence evidence,
+      List<Actor> actors,
+      List<ScheduleStep> schedule,
+      Outcome interleaved,
+      List<Outcome> references,
+      List<Origin> liveServices,
+      List<StubbedCall> stubbedCalls,
+      List<Event> borrowedEvents,
+      List<ReaderExamples> readerExamples) {
+    this(
+        diagnosis,
+        explanation,
+        certificate,
+        evidence,
+        actors,
+        schedule,
+        interleaved,
+        references,
+        liveServices,
+        stubbedCalls,
+        borrowedEvents,
+        readerExamples,
+        false);
   }
 
   public Proof markRedacted() {
-    return new Proof(diagnosis, explanation, certificate, evidence, actors, schedule, interleaved, references, liveServices, stubbedCalls, borrowedEvents, readerExamples, true);
+    return new Proof(
+        diagnosis,
+        explanation,
+        certificate,
+        evidence,
+        actors,
+        schedule,
+        interleaved,
+        references,
+        liveServices,
+        stubbedCalls,
+        borrowedEvents,
+        readerExamples,
+        true);
   }
 
   /** Adds what the replay fetched from the collectors. */

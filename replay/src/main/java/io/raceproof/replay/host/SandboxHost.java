@@ -1,11 +1,6 @@
 package io.raceproof.replay.host;
 
-import io.raceproof.replay.redact.OutputRedactor;
 import io.raceproof.protocol.config.ServiceEntry;
-import java.nio.charset.StandardCharsets;
-import java.io.PrintStream;
-import java.util.Map;
-import java.util.List;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
@@ -17,6 +12,7 @@ import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.minimize.MinimizingProver;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
+import io.raceproof.replay.redact.OutputRedactor;
 import io.raceproof.sandbox.testbed.ClassSharing;
 import io.raceproof.sandbox.testbed.LocalTestbed;
 import io.raceproof.sandbox.testbed.ProcessPool;
@@ -31,8 +27,12 @@ import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
@@ -194,7 +194,8 @@ public final class SandboxHost {
   private Verdict.Confirmed redactProof(Candidate candidate, Verdict.Confirmed confirmed) {
     Candidate minimized = confirmed.minimizedCandidate();
     return new Verdict.Confirmed(
-        OutputRedactor.redactProof(catalog, minimized == null ? candidate : minimized, confirmed.proof()),
+        OutputRedactor.redactProof(
+            catalog, minimized == null ? candidate : minimized, confirmed.proof()),
         minimized);
   }
 

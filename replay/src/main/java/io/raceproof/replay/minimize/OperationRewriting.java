@@ -30,7 +30,8 @@ public final class OperationRewriting {
 
   private OperationRewriting() {}
 
-  public static Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses) {
+  public static Operation rewriteOperation(
+      Event event, ValueRewriter requests, ValueRewriter responses) {
     Operation operation = event.operation();
     if (operation.protocol() != Protocol.HTTP && operation.protocol() != Protocol.GRPC) {
       return StoreDrivers.findDriver(operation.protocol())

@@ -1,8 +1,8 @@
 package io.raceproof.replay.minimize;
 
-import io.raceproof.payload.format.Ascii;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;

@@ -1,8 +1,5 @@
 package io.raceproof.replay.redact;
 
-import io.raceproof.protocol.finding.Verdict;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.token.Tokenizer;
@@ -11,6 +8,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * journal/bug-guards-1.md. Thread-safe.
  */
 public final class OutputRedactor {
-  private static final Pattern DISTINCTIVE_SECRET = Pattern.compile("(?s)(?=.*[\\dA-Z]).{8,}|.{16,}");
+  private static final Pattern DISTINCTIVE_SECRET =
+      Pattern.compile("(?s)(?=.*[\\dA-Z]).{8,}|.{16,}");
 
   private final SecretIndex secrets = new SecretIndex(List.of());
   private final SecretScanner scanner;
@@ -48,13 +49,24 @@ public final class OutputRedactor {
     catalog.values().forEach(scanner::scanPossibleSecrets);
   }
 
-  private OutputRedactor(Collection<ServiceEntry> catalog, List<?> recording, Predicate<String> secretFilter) {
+  private OutputRedactor(
+      Collection<ServiceEntry> catalog, List<?> recording, Predicate<String> secretFilter) {
     this.recording = recording;
-    scanner = new SecretScanner(catalog, secret -> { if (secretFilter.test(secret)) { secrets.addSecret(secret); } });
+    scanner =
+        new SecretScanner(
+            catalog,
+            secret -> {
+              if (secretFilter.test(secret)) {
+                secrets.addSecret(secret);
+              }
+            });
     catalog.forEach(scanner::scanNamedSecrets);
   }
 
-  /** Returns a redactor for text whose recording is gone. It knows only the named secrets that no key or word equals by chance. */
+  /**
+   * Returns a redactor for text whose recording is gone. It knows only the named secrets that no
+   * key or word equals by chance.
+   */
   public static OutputRedactor createForStoredText(Map<String, ServiceEntry> catalog) {
     return new OutputRedactor(catalog.values(), List.of(), DISTINCTIVE_SECRET.asMatchPredicate());
   }
@@ -96,8 +108,7 @@ public final class OutputRedactor {
 
   /** Replaces the known secrets in the texts of {@code record} by asterisks. */
   public synchronized <T extends Record> T maskRecord(T record, Class<T> type) {
-    return replaceSecrets(
-        record, type, (matched, occurrence) -> "***".getBytes(ISO_8859_1));
+    return replaceSecrets(record, type, (matched, occurrence) -> "***".getBytes(ISO_8859_1));
   }
 
   /** Masks the secrets in the reason and the remedy of a verdict that has no proof. */

@@ -153,7 +153,10 @@ final class RecordRewriter implements ValueRewriter {
       return OperationRewriting.rewriteOperation(event, this, this);
     } catch (RuntimeException undecodable) {
       Operation operation = event.operation();
-      return operation.withContent(rewriteValue("", operation.request()), rewriteValue("", operation.response()), rewriteValue("", operation.seedHints()));
+      return operation.withContent(
+          rewriteValue("", operation.request()),
+          rewriteValue("", operation.response()),
+          rewriteValue("", operation.seedHints()));
     }
   }
 

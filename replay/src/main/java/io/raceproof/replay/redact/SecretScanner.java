@@ -36,11 +36,15 @@ final class SecretScanner {
   private static final int MIN_VARIABLE_LENGTH = 8;
   private static final Pattern CONFIGURED_FIELDS =
       Pattern.compile("(?i)raceproof[._]redact[._]fields=[\"']?([^\\s\"']+)");
-  private static final Pattern CONTENT = Pattern.compile("(?s)[A-Za-z0-9\\x80-\\xff](.*[A-Za-z0-9\\x80-\\xff])?");
+  private static final Pattern CONTENT =
+      Pattern.compile("(?s)[A-Za-z0-9\\x80-\\xff](.*[A-Za-z0-9\\x80-\\xff])?");
 
-  /** A URL, a host with its domain or port, an absolute path, a list of those, or a decimal number. */
+  /**
+   * A URL, a host with its domain or port, an absolute path, a list of those, or a decimal number.
+   */
   private static final Pattern ADDRESS =
-      Pattern.compile("[\\w:+-]+://\\S*|/[\\w.-]*/[\\w./:-]*|[a-z0-9-]+[.:][a-z0-9.:,-]+|localhost");
+      Pattern.compile(
+          "[\\w:+-]+://\\S*|/[\\w.-]*/[\\w./:-]*|[a-z0-9-]+[.:][a-z0-9.:,-]+|localhost");
 
   /** A part of a value that can be a secret by itself, and that no escaping changes. */
   private static final Pattern RANDOM_WORD =
@@ -119,7 +123,8 @@ final class SecretScanner {
     } else if (protocol == Protocol.REDIS && event.kind() == EventKind.COMMAND) {
       RedisOperationScanner.scanOperation(redactor, operation);
     }
-    PartScanner parts = new PartScanner(redactor, protocol != Protocol.SQL && protocol != Protocol.REDIS);
+    PartScanner parts =
+        new PartScanner(redactor, protocol != Protocol.SQL && protocol != Protocol.REDIS);
     var unused = OperationRewriting.rewriteOperation(event, parts, parts);
   }
 
@@ -173,7 +178,8 @@ final class SecretScanner {
         .flatMap(
             entry ->
                 Stream.concat(
-                    entry.command().stream(), entry.env().entrySet().stream().map(Object::toString)))
+                    entry.command().stream(),
+                    entry.env().entrySet().stream().map(Object::toString)))
         .flatMap(text -> CONFIGURED_FIELDS.matcher(text).results())
         .flatMap(match -> Stream.of(match.group(1).split(",", -1)))
         .filter(name -> name.chars().filter(Character::isLetter).count() >= 2)

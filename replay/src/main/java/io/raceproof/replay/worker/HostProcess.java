@@ -1,11 +1,10 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.protocol.io.PrivateFiles;
-import io.raceproof.sandbox.isolation.PrivatePaths;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
+import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.host.HostMessage;
@@ -15,6 +14,7 @@ import io.raceproof.replay.host.JsonPipe;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.archive.ClassArchive;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.isolation.PrivatePaths;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.CatalogPaths;
 import io.raceproof.sandbox.testbed.SandboxLog;
@@ -91,7 +91,10 @@ final class HostProcess implements AutoCloseable {
         new ProcessBuilder(
                 options
                     .isolation()
-                    .wrapCommand(buildCommand(classPath), listVisiblePaths(options, classPath), listPrivatePaths(options, classPath)))
+                    .wrapCommand(
+                        buildCommand(classPath),
+                        listVisiblePaths(options, classPath),
+                        listPrivatePaths(options, classPath)))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().retainAll(INHERITED_VARIABLES);
     process = builder.start();
@@ -239,8 +242,12 @@ final class HostProcess implements AutoCloseable {
         "io.raceproof.replay.host.SandboxHost");
   }
 
-  /** A path that the catalog names gets no exemption: a service's command may name the cluster's credentials. */
-  private PrivatePaths listPrivatePaths(SandboxOptions options, List<Path> classPath) throws IOException {
+  /**
+   * A path that the catalog names gets no exemption: a service's command may name the cluster's
+   * credentials.
+   */
+  private PrivatePaths listPrivatePaths(SandboxOptions options, List<Path> classPath)
+      throws IOException {
     Set<Path> exemptPaths = new HashSet<>(classPath);
     exemptPaths.add(options.agentJar());
     if (archives != null) {

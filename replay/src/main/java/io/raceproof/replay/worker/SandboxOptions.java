@@ -1,14 +1,14 @@
 package io.raceproof.replay.worker;
 
-import java.util.function.Supplier;
-import java.util.List;
 import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.sandbox.isolation.Isolation;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * How a machine runs sandboxes.
@@ -45,15 +45,18 @@ public record SandboxOptions(
         agentJar.toAbsolutePath(),
         Isolation.detectAvailable(),
         entry -> false,
-        Duration.ofMinutes(4), List::of);
+        Duration.ofMinutes(4),
+        List::of);
   }
 
   public SandboxOptions withSlotCount(int count) {
-    return new SandboxOptions(count, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths);
+    return new SandboxOptions(
+        count, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths);
   }
 
   public SandboxOptions withIsolation(Isolation kind) {
-    return new SandboxOptions(slotCount, agentJar, kind, mayRunUnisolated, jobTimeout, privatePaths);
+    return new SandboxOptions(
+        slotCount, agentJar, kind, mayRunUnisolated, jobTimeout, privatePaths);
   }
 
   public SandboxOptions withUnisolatedFallback(Predicate<ServiceEntry> filter) {
@@ -61,7 +64,8 @@ public record SandboxOptions(
   }
 
   public SandboxOptions withJobTimeout(Duration timeout) {
-    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, timeout, privatePaths);
+    return new SandboxOptions(
+        slotCount, agentJar, isolation, mayRunUnisolated, timeout, privatePaths);
   }
 
   public SandboxOptions withPrivatePaths(Supplier<List<Path>> paths) {

@@ -102,20 +102,27 @@ class IsolationIT {
         isolation.compareTo(Isolation.detectAvailable()) >= 0,
         Isolation.listDetectionErrors().toString());
     List<Path> files = new ArrayList<>();
-    for (String name : List.of("credentials/token", "data/log", "data/archives/jsa", "key", "service/jar")) {
+    for (String name :
+        List.of("credentials/token", "data/log", "data/archives/jsa", "key", "service/jar")) {
       Path file = directory.resolve(name);
       Files.createDirectories(file.getParent());
       files.add(Files.writeString(file, "canary " + name + "\n"));
     }
-    Path link = Files.createSymbolicLink(directory.resolve("link"), directory.resolve("credentials"));
+    Path link =
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("credentials"));
     List<String> command = new ArrayList<>(List.of("cat"));
     files.forEach(file -> command.add(file.toString()));
     PrivatePaths privatePaths =
         new PrivatePaths(
-            List.of(link, directory.resolve("data"), directory.resolve("key"), directory.resolve("absent")),
+            List.of(
+                link,
+                directory.resolve("data"),
+                directory.resolve("key"),
+                directory.resolve("absent")),
             List.of(directory.resolve("data/archives")));
 
-    Process process = new ProcessBuilder(isolation.wrapCommand(command, files, privatePaths)).start();
+    Process process =
+        new ProcessBuilder(isolation.wrapCommand(command, files, privatePaths)).start();
 
     assertThat(process.inputReader().lines())
         .containsExactly("canary data/archives/jsa", "canary service/jar");

@@ -1,15 +1,15 @@
 package io.raceproof.sandbox.isolation;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -37,8 +37,12 @@ record HostMount(Kind kind, Path path) {
     HIDDEN_FILE
   }
 
-  /** Covers the system directories and the top-level directory of each of {@code visiblePaths}, except {@code privatePaths}. */
-  static List<HostMount> planMounts(Collection<Path> visiblePaths, PrivatePaths privatePaths) throws IOException {
+  /**
+   * Covers the system directories and the top-level directory of each of {@code visiblePaths},
+   * except {@code privatePaths}.
+   */
+  static List<HostMount> planMounts(Collection<Path> visiblePaths, PrivatePaths privatePaths)
+      throws IOException {
     Set<String> topLevelNames = new TreeSet<>(SYSTEM_DIRECTORIES);
     for (Path path : visiblePaths) {
       for (Path form :
@@ -62,9 +66,14 @@ record HostMount(Kind kind, Path path) {
     topLevelNames.forEach(name -> visibility.put(Path.of("/", name), true));
     for (Path path : changedPaths) {
       Optional<Boolean> visible =
-          visibility.keySet().stream().filter(path::startsWith).reduce((outer, inner) -> inner).map(visibility::get);
+          visibility.keySet().stream()
+              .filter(path::startsWith)
+              .reduce((outer, inner) -> inner)
+              .map(visibility::get);
       if (hiddenPaths.contains(path) && visible.orElse(false)) {
-        mounts.add(new HostMount(Files.isDirectory(path) ? Kind.HIDDEN_DIRECTORY : Kind.HIDDEN_FILE, path));
+        mounts.add(
+            new HostMount(
+                Files.isDirectory(path) ? Kind.HIDDEN_DIRECTORY : Kind.HIDDEN_FILE, path));
         visibility.put(path, false);
       } else if (!hiddenPaths.contains(path) && !visible.orElse(true)) {
         addMounts(path, mountPoints, mounts);

@@ -48,11 +48,13 @@ public enum Isolation {
   }
 
   /** As above. {@code privatePaths} take precedence over {@code visiblePaths}. */
-  public List<String> wrapCommand(List<String> command, Collection<Path> visiblePaths, PrivatePaths privatePaths)
+  public List<String> wrapCommand(
+      List<String> command, Collection<Path> visiblePaths, PrivatePaths privatePaths)
       throws IOException {
     List<String> arguments =
         switch (this) {
-          case BUBBLEWRAP -> buildBubblewrapPrefix(HostMount.planMounts(visiblePaths, privatePaths));
+          case BUBBLEWRAP ->
+              buildBubblewrapPrefix(HostMount.planMounts(visiblePaths, privatePaths));
           case UNSHARE -> buildUnsharePrefix(HostMount.planMounts(visiblePaths, privatePaths));
           case NONE -> new ArrayList<>();
         };

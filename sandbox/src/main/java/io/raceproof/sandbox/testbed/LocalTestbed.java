@@ -1,6 +1,5 @@
 package io.raceproof.sandbox.testbed;
 
-import java.util.function.Consumer;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -288,11 +288,12 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public List<Gate> listGates() {
-    List<Gate> gates = Stream.<Gate>concat(
-            waits.listWaits(wait -> true).stream().flatMap(wait -> toGate(wait).stream()),
-            run.listCalls().stream().flatMap(call -> call.toGate().stream()))
-        .sorted(Comparator.comparingLong(Gate::id))
-        .toList();
+    List<Gate> gates =
+        Stream.<Gate>concat(
+                waits.listWaits(wait -> true).stream().flatMap(wait -> toGate(wait).stream()),
+                run.listCalls().stream().flatMap(call -> call.toGate().stream()))
+            .sorted(Comparator.comparingLong(Gate::id))
+            .toList();
     for (Gate gate : gates) {
       if (gate instanceof Gate.Call call) {
         eventListener.accept(call.event());

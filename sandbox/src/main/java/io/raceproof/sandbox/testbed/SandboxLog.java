@@ -6,7 +6,8 @@ import java.util.Set;
 /**
  * Diagnostics on standard error. With {@link #VARIABLE} set to {@code jobs} a sandbox prints the
  * cost of each job; with {@code runs} also each run; with {@code trials} the experiments of each
- * job; with any other value also service output and agent messages. The host masks the secrets in each line.
+ * job; with any other value also service output and agent messages. The host masks the secrets in
+ * each line.
  */
 public final class SandboxLog {
   public static final String VARIABLE = "RACEPROOF_SANDBOX_LOG";

@@ -1,15 +1,15 @@
 package io.raceproof.sandbox.testbed;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
-import java.util.HashSet;
-import java.util.Set;
 import io.raceproof.protocol.config.ServiceEntry;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,7 +41,8 @@ public final class SecretMask {
   private static final Pattern SECRET_OPTION =
       Pattern.compile("(?is)--?[\\w.-]{0,80}" + SECRET_WORD + "[\\w.-]{0,40}(?:=(.*))?");
 
-  private static final Pattern URL_PASSWORD = Pattern.compile("(?s)[\\w:+=.-]+://[^/:@\\s]*:([^?;]+)@.*");
+  private static final Pattern URL_PASSWORD =
+      Pattern.compile("(?s)[\\w:+=.-]+://[^/:@\\s]*:([^?;]+)@.*");
 
   private final Map<String, String> replacements = new HashMap<>();
   private final Set<String> originals = new HashSet<>();
@@ -74,7 +75,14 @@ public final class SecretMask {
     String json = new String(JsonStringEncoder.getInstance().quoteAsString(secret));
     String form = URLEncoder.encode(secret, StandardCharsets.UTF_8);
     return new HashSet<>(
-        List.of(secret, escaped, escaped.replace("'", "\\'"), json, json.replace("/", "\\/"), form, form.replace("+", "%20")));
+        List.of(
+            secret,
+            escaped,
+            escaped.replace("'", "\\'"),
+            json,
+            json.replace("/", "\\/"),
+            form,
+            form.replace("+", "%20")));
   }
 
   String maskLine(String line) {
@@ -101,7 +109,9 @@ public final class SecretMask {
       Matcher option = SECRET_OPTION.matcher(command.get(index));
       if (option.matches() && option.group(1) != null) {
         addSecret(option.group(1), MASK);
-      } else if (option.matches() && index + 1 < command.size() && !command.get(index + 1).startsWith("-")) {
+      } else if (option.matches()
+          && index + 1 < command.size()
+          && !command.get(index + 1).startsWith("-")) {
         addSecret(command.get(index + 1), MASK);
       }
     }

@@ -1,6 +1,5 @@
 package io.raceproof.sandbox.testbed;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ServiceEntry;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecretMaskTest {
   private final SecretMask mask =
@@ -44,12 +44,29 @@ class SecretMaskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres://app:a1/Tail7@db/shop", "'--db-password=b2 Tail7'", "\"c3\\\"Tail7\"", "password=c3%22Tail7", "d4 Tail7 was refused"})
+  @ValueSource(
+      strings = {
+        "postgres://app:a1/Tail7@db/shop",
+        "'--db-password=b2 Tail7'",
+        "\"c3\\\"Tail7\"",
+        "password=c3%22Tail7",
+        "d4 Tail7 was refused"
+      })
   void masksPasswordsWithPunctuationInAnySpelling(String line) {
     ServiceEntry entry =
         new ServiceEntry(
-            List.of("run", "postgres://app:a1/Tail7@db/shop", "--db-password=b2 Tail7", "--secret", "d4 Tail7"),
-            Map.of("DB_PASSWORD", "c3\"Tail7"), "/srv", null, null, Duration.ofMinutes(1), Map.of());
+            List.of(
+                "run",
+                "postgres://app:a1/Tail7@db/shop",
+                "--db-password=b2 Tail7",
+                "--secret",
+                "d4 Tail7"),
+            Map.of("DB_PASSWORD", "c3\"Tail7"),
+            "/srv",
+            null,
+            null,
+            Duration.ofMinutes(1),
+            Map.of());
 
     assertThat(new SecretMask(entry).maskLine(line)).doesNotContain("Tail7");
   }

@@ -41,7 +41,9 @@ final class FindingRoutes {
   FindingRoutes(ApiServer.Backend backend, @Nullable Credentials credentials) {
     configurationFile = backend.configuration().getFile();
     credentialsDirectory = credentials == null ? null : credentials.directory();
-    findings = new RedactingFindingStore(backend.getLeader(FindingStore.class), backend.configuration()::getConfiguration);
+    findings =
+        new RedactingFindingStore(
+            backend.getLeader(FindingStore.class), backend.configuration()::getConfiguration);
     status = backend.getLeader(StatusSource.class);
   }
 

@@ -172,7 +172,9 @@ final class NodeCommand implements Callable<Integer> {
         voters.isEmpty() ? List.of(self) : voters,
         dataDirectory,
         tuning.toCollectorSettings().withCopyCount(copyCount),
-        roles.contains(Role.SANDBOX) ? tuning.toSandboxOptions(credentialsOption.directory, dataDirectory) : null);
+        roles.contains(Role.SANDBOX)
+            ? tuning.toSandboxOptions(credentialsOption.directory, dataDirectory)
+            : null);
   }
 
   private Voter parseVoter(String text) {

@@ -1,10 +1,10 @@
 package io.raceproof.server.cli;
 
-import java.nio.file.Path;
 import io.raceproof.replay.worker.Sandbox;
 import io.raceproof.server.local.ExitGuard;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** A sandbox for one command. Its processes and files are removed on close or on a signal. */
 final class TemporarySandbox implements Closeable {

@@ -1,11 +1,11 @@
 package io.raceproof.server.cli;
 
-import io.raceproof.server.local.PrivateLocations;
-import java.nio.file.Path;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.server.local.DemoFleet;
 import io.raceproof.server.local.Installation;
+import io.raceproof.server.local.PrivateLocations;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,10 +50,13 @@ final class TuningOptions {
         .withMaxLogBytes(maxLogMebibytes << 20);
   }
 
-  SandboxOptions toSandboxOptions(@Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
+  SandboxOptions toSandboxOptions(
+      @Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
     SandboxOptions options = SandboxOptions.createDefault(Installation.getCurrent().getAgentJar());
     options = slotCount == null ? options : options.withSlotCount(slotCount);
-    return options.withPrivatePaths(() -> PrivateLocations.listPaths(credentialsDirectory, dataDirectory)).withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
+    return options
+        .withPrivatePaths(() -> PrivateLocations.listPaths(credentialsDirectory, dataDirectory))
+        .withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
   }
 
   List<String> toArguments() {

@@ -1,6 +1,5 @@
 package io.raceproof.server.node;
 
-import io.raceproof.server.api.RedactingFindingStore;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
@@ -24,6 +23,7 @@ import io.raceproof.replay.worker.CollectorReaders;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
+import io.raceproof.server.api.RedactingFindingStore;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.rpc.CollectorClient;
@@ -158,7 +158,11 @@ public final class Node implements AutoCloseable {
               Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
               if (webhook.isPresent() && controller.isLeader()) {
                 silences.announceIfDue(webhook.get(), controller.getService(StatusSource.class));
-                sender.announceFindings(webhook.get(), new RedactingFindingStore(controller.getService(FindingStore.class), configuration::getConfiguration));
+                sender.announceFindings(
+                    webhook.get(),
+                    new RedactingFindingStore(
+                        controller.getService(FindingStore.class),
+                        configuration::getConfiguration));
               }
             }));
     return controller;

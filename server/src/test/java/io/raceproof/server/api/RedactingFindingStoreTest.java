@@ -32,28 +32,49 @@ class RedactingFindingStoreTest {
           "inventory",
           new ServiceEntry(
               List.of("java"),
-              Map.of("GATEWAY_API_KEY", KEY, "GATEWAY_URL", "https://gateway.test:443", "PREFIX", "Stock_1234"),
-              "/srv", null, null, Duration.ofMinutes(1), Map.of()));
+              Map.of(
+                  "GATEWAY_API_KEY",
+                  KEY,
+                  "GATEWAY_URL",
+                  "https://gateway.test:443",
+                  "PREFIX",
+                  "Stock_1234"),
+              "/srv",
+              null,
+              null,
+              Duration.ofMinutes(1),
+              Map.of()));
 
   @Test
   void servesAStoredProofWithoutTheCatalogsSecrets() throws IOException {
     String encoded = Base64.getEncoder().encodeToString(("shop:" + KEY).getBytes(UTF_8));
     String consequence =
-        String.join(" ", "POST gateway.test:443/v1?k=k3y%2FZq8vLw3NkT5y%2BHs1Rm", encoded, KEY.substring(0, 14) + "...");
+        String.join(
+            " ",
+            "POST gateway.test:443/v1?k=k3y%2FZq8vLw3NkT5y%2BHs1Rm",
+            encoded,
+            KEY.substring(0, 14) + "...");
     Proof proof =
-        SampleReports.createProof("Stock_1234", Severity.HIGH, new Explanation(consequence, List.of(), "lock it"));
+        SampleReports.createProof(
+            "Stock_1234", Severity.HIGH, new Explanation(consequence, List.of(), "lock it"));
     FindingDetail detail =
         new FindingDetail(
-            SampleReports.createDetail(proof).finding().withState(FindingState.INCONCLUSIVE, "refused " + KEY), proof);
-    Bundle bundle = new Bundle(detail.finding(), SampleReports.createCandidate(1, "Stock_1234"), proof);
+            SampleReports.createDetail(proof)
+                .finding()
+                .withState(FindingState.INCONCLUSIVE, "refused " + KEY),
+            proof);
+    Bundle bundle =
+        new Bundle(detail.finding(), SampleReports.createCandidate(1, "Stock_1234"), proof);
     FindingStore stored =
         (FindingStore)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {FindingStore.class},
-                (proxy, method, arguments) -> method.getName().equals("getBundle") ? bundle : detail);
+                (proxy, method, arguments) ->
+                    method.getName().equals("getBundle") ? bundle : detail);
     FindingStore store =
-        new RedactingFindingStore(stored, () -> new Configuration(CATALOG, Declarations.NONE, List.of()));
+        new RedactingFindingStore(
+            stored, () -> new Configuration(CATALOG, Declarations.NONE, List.of()));
 
     for (Object served : List.of(store.getFinding("rp-1"), store.getBundle("rp-1"))) {
       assertThat(new String(Json.encodeValue(served), UTF_8))
@@ -65,9 +86,12 @@ class RedactingFindingStoreTest {
   @Test
   void masksTheSecretsThatAReasonQuotes() {
     Verdict verdict =
-        new Verdict.Inconclusive("no reply for " + KEY + " and password=Comput3dValue", "declare gateway.test:443");
+        new Verdict.Inconclusive(
+            "no reply for " + KEY + " and password=Comput3dValue", "declare gateway.test:443");
 
     assertThat(new OutputRedactor(CATALOG, List.of()).maskVerdict(verdict))
-        .isEqualTo(new Verdict.Inconclusive("no reply for *** and password=***", "declare gateway.test:443"));
+        .isEqualTo(
+            new Verdict.Inconclusive(
+                "no reply for *** and password=***", "declare gateway.test:443"));
   }
 }

@@ -1,19 +1,19 @@
 package io.raceproof.system.privacy;
 
-import io.raceproof.protocol.finding.BundleFile;
-import io.raceproof.checker.ProofChecker;
-import com.example.privacy.SecretWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.privacy.MemberService;
 import com.example.privacy.Sample;
+import com.example.privacy.SecretWriter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.raceproof.checker.ProofChecker;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
@@ -83,7 +83,15 @@ class PrivacyIT extends ServiceFixture {
       startProcess(
           "redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
       Path configuration =
-          writeConfiguration("cluster", Map.of("databases", Map.of("shop", "schema.sql"), "env", Map.of(SecretWriter.KEY_VARIABLE, CATALOG_KEY), "credentials", Map.of("x-debug-token", CATALOG_CREDENTIAL)));
+          writeConfiguration(
+              "cluster",
+              Map.of(
+                  "databases",
+                  Map.of("shop", "schema.sql"),
+                  "env",
+                  Map.of(SecretWriter.KEY_VARIABLE, CATALOG_KEY),
+                  "credentials",
+                  Map.of("x-debug-token", CATALOG_CREDENTIAL)));
       ObjectNode settings = (ObjectNode) Json.MAPPER.readTree(configuration.toFile());
       settings
           .putObject("webhook")
@@ -184,7 +192,9 @@ class PrivacyIT extends ServiceFixture {
   /** Sends each sample alone, and then races that carry all headers and read all documents. */
   private void sendSamples() throws Exception {
     List<Sample> samples = Sample.readSamples();
-    List<String> headers = new ArrayList<>(List.of("Cookie", "SID=" + SESSION_ID, "X-Debug-Token", generator.createToken()));
+    List<String> headers =
+        new ArrayList<>(
+            List.of("Cookie", "SID=" + SESSION_ID, "X-Debug-Token", generator.createToken()));
     try (Jedis redis = new Jedis("127.0.0.1", redisPort);
         Connection connection = DriverManager.getConnection(databaseUrl, "root", "");
         Statement statement = connection.createStatement()) {
@@ -249,7 +259,10 @@ class PrivacyIT extends ServiceFixture {
   private void checkHiddenSamples(String location, DecodedText decoded) throws IOException {
     softly.assertThat(decoded.findValues(listSampleValues("hide"))).as(location).isEmpty();
     softly.assertThat(decoded.findValues(SecretWriter.COMPUTED_SECRETS)).as(location).isEmpty();
-    softly.assertThat(decoded.findValues(List.of(CATALOG_KEY, CATALOG_CREDENTIAL))).as(location).isEmpty();
+    softly
+        .assertThat(decoded.findValues(List.of(CATALOG_KEY, CATALOG_CREDENTIAL)))
+        .as(location)
+        .isEmpty();
     softly
         .assertThat(
             decoded.findValues(List.of(SESSION_ID, NATIONAL_ID, NATIONAL_ID.replace("-", ""))))
@@ -277,7 +290,8 @@ class PrivacyIT extends ServiceFixture {
       Path bundle = directory.resolve("bundles/" + id + ".bundle");
       assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
       assertOwnerOnly(bundle);
-      assertThat(ProofChecker.findRejection(BundleFile.decodeBundle(Files.readAllBytes(bundle)))).isEmpty();
+      assertThat(ProofChecker.findRejection(BundleFile.decodeBundle(Files.readAllBytes(bundle))))
+          .isEmpty();
       exported.addContent(Files.readAllBytes(bundle));
       for (String format : List.of("json", "text", "markdown", "html")) {
         exported.addContent(sendApiRequest("GET", "findings/" + id + "?format=" + format).body());

@@ -34,7 +34,8 @@ final class PositionalNames {
           "(?i)(?<call>\\b(?:call|select|from) )?(?<![\\p{L}\\w$-])" + OWNER + "(?= ?\\()");
   private static final Pattern VALUES_HEAD =
       Pattern.compile("(?i)\\((?:(?<columns>[^()]*+)\\) as \\()? ?values\\b");
-  private static final Pattern ALIAS = Pattern.compile("(?i)\\) ?(?:as )?\\w++ ?\\((?<columns>[^()]*+)\\)");
+  private static final Pattern ALIAS =
+      Pattern.compile("(?i)\\) ?(?:as )?\\w++ ?\\((?<columns>[^()]*+)\\)");
   private static final Pattern SELECT_LIST_TOKEN = Pattern.compile("[(),]|\\w++");
 
   private final String template;
@@ -59,11 +60,14 @@ final class PositionalNames {
   }
 
   /** As {@link #resolveSlots}, for the inserts inside a MERGE or a WITH clause. */
-  static void resolveInsertedSlots(String template, String[] slotNames, Function<String, SchemaNames> catalog) {
+  static void resolveInsertedSlots(
+      String template, String[] slotNames, Function<String, SchemaNames> catalog) {
     new PositionalNames(template, slotNames).resolveInserts(catalog);
   }
 
-  /** Names the cells of {@code (VALUES ...) alias (columns)}, if {@code filter} accepts a column. */
+  /**
+   * Names the cells of {@code (VALUES ...) alias (columns)}, if {@code filter} accepts a column.
+   */
   static void resolveDerivedTables(String template, String[] slotNames, Predicate<String> filter) {
     PositionalNames names = new PositionalNames(template, slotNames);
     for (Matcher head = VALUES_HEAD.matcher(template); head.find(names.offset); ) {
@@ -72,7 +76,10 @@ final class PositionalNames {
       lookahead.offset = head.end();
       lookahead.resolveList(index -> "", 1);
       Matcher alias = ALIAS.matcher(template).region(lookahead.offset, template.length());
-      String list = head.group("columns") != null ? head.group("columns") : alias.lookingAt() ? alias.group("columns") : "";
+      String list =
+          head.group("columns") != null
+              ? head.group("columns")
+              : alias.lookingAt() ? alias.group("columns") : "";
       String[] columns = list.split(",", -1);
       boolean named = Stream.of(columns).anyMatch(filter);
       names.resolveList(index -> named && index < columns.length ? columns[index] : "", 1);

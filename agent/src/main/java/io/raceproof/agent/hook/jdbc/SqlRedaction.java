@@ -94,8 +94,12 @@ final class SqlRedaction {
           !writtenColumns.isEmpty()
               && columns[index].isEmpty()
               && (text || value.type() == SqlValue.Type.ARRAY)
-              && !COMPARED_SLOT.matcher(template).region(Math.max(0, slotOffset - MAX_OPERATOR_LENGTH), slotOffset).find();
-      values.add(sourceCell ? redactAsAny(writtenColumns, value) : redactValue(columns[index], value));
+              && !COMPARED_SLOT
+                  .matcher(template)
+                  .region(Math.max(0, slotOffset - MAX_OPERATOR_LENGTH), slotOffset)
+                  .find();
+      values.add(
+          sourceCell ? redactAsAny(writtenColumns, value) : redactValue(columns[index], value));
     }
     return new SqlStatement(statement.template(), values);
   }
@@ -122,13 +126,18 @@ final class SqlRedaction {
    */
   private List<String> listIndirectColumns(String template) {
     return INDIRECT_SOURCE.matcher(template).find() && WRITE.matcher(template).find()
-        ? WORD_SEPARATOR.splitAsStream(template).distinct().filter(redactor::isSensitiveField).toList()
+        ? WORD_SEPARATOR
+            .splitAsStream(template)
+            .distinct()
+            .filter(redactor::isSensitiveField)
+            .toList()
         : List.of();
   }
 
   private SqlValue redactAsAny(List<String> columns, SqlValue value) {
     if (value.type() == SqlValue.Type.ARRAY) {
-      return SqlValue.ofArray(value.listElements().stream().map(element -> redactAsAny(columns, element)).toList());
+      return SqlValue.ofArray(
+          value.listElements().stream().map(element -> redactAsAny(columns, element)).toList());
     }
     return columns.stream()
         .map(column -> redactValue(column, value))

@@ -31,7 +31,8 @@ record KeyNames(Redactor redactor) {
 
   /** Whether any segment of {@code key} is the name of a credential. */
   boolean mayNameValue(Bytes key) {
-    return Arrays.stream(CodecStrings.decodeName(key).split(":", -1)).anyMatch(redactor::isCredentialField);
+    return Arrays.stream(CodecStrings.decodeName(key).split(":", -1))
+        .anyMatch(redactor::isCredentialField);
   }
 
   @Nullable Bytes findName(Bytes key, Role role, Bytes value) {

@@ -1,8 +1,7 @@
 package io.raceproof.agent.hook.redis;
 
-import io.raceproof.agent.hook.redis.KeyNames.Role;
-import java.util.function.Function;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.hook.redis.KeyNames.Role;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.PreImageProbe;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,11 @@ final class RedisRedaction {
     List<Bytes> redacted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       boolean fieldValue = paired && index >= 2 && (arguments.size() - index) % 2 == 1;
-      Bytes name = fieldValue ? keyNames.findFieldName(arguments.get(0), arguments.get(index - 1), arguments.get(index)) : findKeyName(command, index);
+      Bytes name =
+          fieldValue
+              ? keyNames.findFieldName(
+                  arguments.get(0), arguments.get(index - 1), arguments.get(index))
+              : findKeyName(command, index);
       Bytes argument = arguments.get(index);
       if (script && index >= 2 + scriptKeys.size()) {
         name = findScriptValueName(namingKeys, argument);
@@ -112,18 +116,32 @@ final class RedisRedaction {
     }
     boolean member =
         switch (command.name()) {
-          case "LPUSH", "RPUSH", "LPUSHX", "RPUSHX", "SADD", "SREM", "SISMEMBER", "SMISMEMBER", "ZREM", "ZMSCORE" -> index >= 1;
+          case "LPUSH",
+              "RPUSH",
+              "LPUSHX",
+              "RPUSHX",
+              "SADD",
+              "SREM",
+              "SISMEMBER",
+              "SMISMEMBER",
+              "ZREM",
+              "ZMSCORE" ->
+              index >= 1;
           case "LPOS", "ZSCORE", "ZRANK", "ZREVRANK" -> index == 1;
           case "LSET", "LREM", "LINSERT", "SMOVE", "ZINCRBY" -> index >= 2;
           case "ZADD" -> index >= 2 && (command.arguments().size() - index) % 2 == 1;
           default -> false;
         };
-    return member ? findMemberName(command.getArgument(0), command.name().startsWith("Z"), value) : null;
+    return member
+        ? findMemberName(command.getArgument(0), command.name().startsWith("Z"), value)
+        : null;
   }
 
   /** A number in a sorted set's reply may be a score. */
   private @Nullable Bytes findMemberName(Bytes key, boolean sorted, Bytes value) {
-    return sorted && SCORE.matcher(value.toUtf8()).matches() ? null : keyNames.findName(key, Role.MEMBER, value);
+    return sorted && SCORE.matcher(value.toUtf8()).matches()
+        ? null
+        : keyNames.findName(key, Role.MEMBER, value);
   }
 
   private @Nullable Bytes findScriptValueName(List<Bytes> keys, Bytes value) {
@@ -138,7 +156,8 @@ final class RedisRedaction {
 
   private static List<Bytes> listScriptKeys(RedisCommand command) {
     List<Bytes> arguments = command.arguments();
-    String count = RedisScripts.isScript(command) && arguments.size() > 2 ? arguments.get(1).toUtf8() : "";
+    String count =
+        RedisScripts.isScript(command) && arguments.size() > 2 ? arguments.get(1).toUtf8() : "";
     return KEY_COUNT.matcher(count).matches()
         ? arguments.subList(2, Math.min(arguments.size(), 2 + Integer.parseInt(count)))
         : List.of();
@@ -161,13 +180,18 @@ final class RedisRedaction {
     }
     Bytes key = command.getArgument(0);
     if (reply instanceof RedisValue.Array values && command.name().equals("HMGET")) {
-      return mapElements(values, (index, value) -> redactHashValue(key, command.getArgument(index + 1), value));
+      return mapElements(
+          values, (index, value) -> redactHashValue(key, command.getArgument(index + 1), value));
     } else if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
       return mapElements(values, (index, value) -> redactString(command.getArgument(index), value));
     } else if (MEMBER_READS.matcher(command.name()).matches() && !command.name().equals("SET")) {
       // A blocking pop repeats its key.
       return redactMembers(
-          value -> command.arguments().contains(value) && command.name().startsWith("B") ? null : findMemberName(key, command.name().contains("Z"), value), reply);
+          value ->
+              command.arguments().contains(value) && command.name().startsWith("B")
+                  ? null
+                  : findMemberName(key, command.name().contains("Z"), value),
+          reply);
     } else if (STRING_READS.contains(command.name())) {
       return redactString(key, reply);
     } else if (FIELD_READS.contains(command.name()) && command.arguments().size() >= 2) {
@@ -193,7 +217,9 @@ final class RedisRedaction {
         ? mapElements(
             array,
             (index, element) ->
-                index % 2 == 1 && element instanceof RedisValue.Text && array.elements().get(index - 1) instanceof RedisValue.Text field
+                index % 2 == 1
+                        && element instanceof RedisValue.Text
+                        && array.elements().get(index - 1) instanceof RedisValue.Text field
                     ? redactHashValue(key, field.value(), element)
                     : redactHash(key, element))
         : redactValue(reply);
@@ -219,7 +245,8 @@ final class RedisRedaction {
                   case "string" -> redactString(key, part);
                   case "hash" -> redactHash(key, part);
                   case "stream" -> redactMembers(value -> null, part);
-                  default -> redactMembers(value -> findMemberName(key, type.equals("zset"), value), part);
+                  default ->
+                      redactMembers(value -> findMemberName(key, type.equals("zset"), value), part);
                 });
   }
 
@@ -227,7 +254,8 @@ final class RedisRedaction {
   private RedisValue redactMembers(Function<Bytes, @Nullable Bytes> names, RedisValue value) {
     return value instanceof RedisValue.Array array
         ? mapElements(array, (index, element) -> redactMembers(names, element))
-        : redactNamedValue(value instanceof RedisValue.Text text ? names.apply(text.value()) : null, value);
+        : redactNamedValue(
+            value instanceof RedisValue.Text text ? names.apply(text.value()) : null, value);
   }
 
   RedisValue redactValue(RedisValue value) {
