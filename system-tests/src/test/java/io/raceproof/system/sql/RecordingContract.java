@@ -226,7 +226,7 @@ abstract class RecordingContract extends SqlFixture {
               }
             });
     assertThat(describeAccesses(commands.get(0)))
-        .containsExactly("APPEND orders:customer_id=5", "APPEND orders:id=" + key);
+        .containsExactly("APPEND orders:customer_id=5", "APPEND orders:id=" + key, "APPEND orders:*");
   }
 
   @Test

@@ -7,21 +7,21 @@ import org.junit.jupiter.api.Nested;
  */
 class SqlStoreIT {
   @Nested
-  class Postgresql extends ConstraintContract {
+  class Postgresql extends AliasContract {
     Postgresql() {
       super("postgresql");
     }
   }
 
   @Nested
-  class Mariadb extends ConstraintContract {
+  class Mariadb extends AliasContract {
     Mariadb() {
       super("mariadb");
     }
   }
 
   @Nested
-  class Mysql extends ConstraintContract {
+  class Mysql extends AliasContract {
     Mysql() {
       super("mysql");
     }

@@ -31,10 +31,7 @@ final class ConnectionHandler implements CallHandler {
         yield statement;
       }
       case "commit" -> session.endTransaction(SqlRequest.Kind.COMMIT, call);
-      case "setAutoCommit" ->
-          Objects.equals(argument, true)
-              ? session.endTransaction(SqlRequest.Kind.COMMIT, call)
-              : call.invokeDriver();
+      case "setAutoCommit" -> session.setAutoCommit(Objects.equals(argument, true), call);
       case "close" -> session.endTransaction(SqlRequest.Kind.ROLLBACK, call);
       case "rollback" ->
           argument == null

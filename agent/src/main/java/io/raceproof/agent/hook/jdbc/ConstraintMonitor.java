@@ -50,7 +50,8 @@ final class ConstraintMonitor {
   private volatile Callable<Connection> connector;
   private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
   private volatile SchemaNames names = SchemaNames.UNKNOWN;
-  private volatile long backoffMillis;
+  private volatile TableLinks links = TableLinks.NONE;
+private volatile long backoffMillis;
   private volatile boolean used;
   private int idleIntervalCount;
   private volatile long nextCheckMillis;
@@ -148,7 +149,13 @@ final class ConstraintMonitor {
     return monitor.names;
   }
 
-  /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
+  /** Returns the links of the latest read, without waiting for one. */
+static TableLinks getLinks(SqlIdentity identity, String schemaName) {
+ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
+return monitor == null ? TableLinks.NONE : monitor.links;
+}
+
+/** Schedules a read ahead of the next periodic one. Each delays the next by more. */
   void requestRefresh() {
     if (refreshRequested.compareAndSet(false, true)) {
       var unused = EXECUTOR.schedule(this::refreshOnRequest, backoffMillis, TimeUnit.MILLISECONDS);
@@ -184,6 +191,7 @@ final class ConstraintMonitor {
       connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
       SqlEndpoint.of(schema.identity).refreshTarget(connection);
       names = readNames(connection);
+links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
     } catch (Exception | Error failure) {
       constraints = SchemaConstraints.UNKNOWN;
@@ -203,7 +211,7 @@ final class ConstraintMonitor {
       return SchemaNames.readNames(
           connection,
           schema.identity.dialect(),
-          schema.name.isEmpty() ? schema.identity.database() : schema.name,
+          schema.resolveName(),
           name ->
               SqlKeys.isIdentifier(name.toLowerCase(Locale.ROOT))
                   || AgentRuntime.getProcessRedactor().mayRedactField(name));
@@ -217,5 +225,18 @@ final class ConstraintMonitor {
     }
   }
 
-  private record Schema(SqlIdentity identity, String name) {}
+  private TableLinks readLinks(Connection connection) {
+try {
+return TableLinks.readLinks(connection, schema.identity.dialect(), schema.resolveName());
+} catch (SQLException refusal) {
+SqlCommand.countUnwatched("views and partitions of database " + schema.identity.database() + ": SQLSTATE " + refusal.getSQLState());
+return links;
+}
+}
+
+private record Schema(SqlIdentity identity, String name) {
+String resolveName() {
+return name.isEmpty() ? identity.database() : name;
+}
+}
 }

@@ -60,8 +60,11 @@ final class DriverCall {
     return index < arguments.length ? arguments[index] : null;
   }
 
-  /** Calls the driver, and throws what it throws. */
-  @Nullable Object invokeDriver() throws Throwable {
+  /** Calls the driver unless it has already returned, and throws what it throws. */
+@Nullable Object invokeDriver() throws Throwable {
+if (returned) {
+return result;
+}
     try {
       result = method.invoke(target, arguments);
       returned = true;

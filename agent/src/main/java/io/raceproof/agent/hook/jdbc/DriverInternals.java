@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.lang.reflect.Proxy;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -23,9 +24,10 @@ final class DriverInternals {
    * driver has buffered all rows.
    */
   static boolean rewindRows(ResultSet rows) throws ReflectiveOperationException, SQLException {
-    Optional<Rewinder> rewinder =
-        REWINDERS.computeIfAbsent(rows.getClass(), DriverInternals::findRewinder);
-    return rewinder.isPresent() && rewinder.get().rewindRows(rows);
+    // With several hosts in its URL, MySQL's driver returns a proxy.
+ResultSet target = Proxy.isProxyClass(rows.getClass()) ? rows.unwrap(ResultSet.class) : rows;
+Optional<Rewinder> rewinder = REWINDERS.computeIfAbsent(target.getClass(), DriverInternals::findRewinder);
+return rewinder.isPresent() && rewinder.get().rewindRows(target);
   }
 
   /** Whether PostgreSQL will answer a commit by rolling back, which its driver does not report. */

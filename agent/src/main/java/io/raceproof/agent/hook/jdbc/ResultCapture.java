@@ -24,7 +24,8 @@ final class ResultCapture {
   static final int MAX_CHARACTER_COUNT = 128 * 1024;
   private static final int MYSQL_DUPLICATE_KEY = 1062;
   private static final int MARIADB_RECORD_CHANGED = 1020;
-  private static final int MYSQL_ROW_IS_REFERENCED = 1451;
+  private static final int MYSQL_LOCK_WAIT_TIMEOUT = 1205;
+private static final int MYSQL_ROW_IS_REFERENCED = 1451;
   private static final int MYSQL_NO_REFERENCED_ROW = 1452;
   private static final int MYSQL_CHECK_VIOLATED = 3819;
   private static final int MARIADB_CHECK_VIOLATED = 4025;
@@ -47,7 +48,9 @@ final class ResultCapture {
           case MYSQL_ROW_IS_REFERENCED, MYSQL_NO_REFERENCED_ROW -> SqlResult.FOREIGN_KEY_VIOLATION;
           case MYSQL_CHECK_VIOLATED, MARIADB_CHECK_VIOLATED -> SqlResult.CHECK_VIOLATION;
           case MARIADB_RECORD_CHANGED -> SqlResult.TRANSACTION_ROLLBACK;
-          default -> requireNonNullElse(failure.getSQLState(), "HY000");
+          // MySQL's driver reports 40001, although the transaction continues.
+case MYSQL_LOCK_WAIT_TIMEOUT -> "HY000";
+default -> requireNonNullElse(failure.getSQLState(), "HY000");
         });
   }
 
@@ -151,7 +154,11 @@ final class ResultCapture {
         }
         rows.add(row);
       }
-      return new SqlResult("", SqlResult.UNKNOWN_COUNT, resultSet.next(), labels, rows);
+      boolean truncated = resultSet.next();
+if (truncated) {
+SqlCommand.countUnwatched("row beyond a result's first " + MAX_ROW_COUNT + " rows or " + MAX_CHARACTER_COUNT / 1024 + " KiB");
+}
+return new SqlResult("", SqlResult.UNKNOWN_COUNT, truncated, labels, rows);
     } finally {
       DriverInternals.rewindRows(resultSet);
     }

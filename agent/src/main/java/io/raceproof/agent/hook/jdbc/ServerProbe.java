@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.agent.util.LocalNetwork;
 import io.raceproof.stores.sql.model.SqlSession;
-import java.net.InetAddress;
+
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -50,6 +50,6 @@ final class ServerProbe {
         settings.entrySet().stream()
             .map(setting -> new SqlSession.Setting(setting.getKey(), setting.getValue()))
             .toList(),
-        InetAddress.getAllByName(url.host())[0].isLoopbackAddress() ? LocalNetwork.ID : 0);
+        url.resolveHost()[0].isLoopbackAddress() ? LocalNetwork.ID : 0);
   }
 }

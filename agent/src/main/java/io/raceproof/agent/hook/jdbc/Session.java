@@ -33,7 +33,9 @@ final class Session {
   private static final Pattern DEFINITION =
       Pattern.compile("(?i)(^|; ?)(create|alter|drop|rename|do) (?!temp)");
 
-  private final WeakReference<Connection> connectionReference;
+  private static final Pattern USE = Pattern.compile("(?i)use `?([^` ]+)`?");
+
+private final WeakReference<Connection> connectionReference;
   private final @Nullable Callable<Connection> connector;
   private boolean schemaChanged;
   private final SqlEndpoint endpoint;
@@ -45,6 +47,10 @@ final class Session {
   private boolean snapshotByDefault;
   private boolean snapshotReads;
   private boolean explicitlyBegun;
+
+/** The value of the latest {@code SET autocommit}, which MySQL's driver does not notice. */
+private @Nullable Boolean assignedAutoCommit;
+
   private @Nullable Transaction transaction;
 
   /**
@@ -108,14 +114,22 @@ final class Session {
         yield call.invokeDriver();
       }
       case BEGIN -> {
-        explicitlyBegun = true;
-        noteIsolationClause(template);
-        yield call.invokeDriver();
-      }
-      case SESSION -> {
-        noteIsolationClause(template);
-        yield call.invokeDriver();
-      }
+discardAbortedTransaction();
+Object result = call.invokeDriver();
+noteBoundaries(template, call);
+noteIsolationClause(template);
+yield result;
+}
+case SESSION -> {
+noteIsolationClause(template);
+Boolean autoCommit = identity.dialect() == SqlDialect.MYSQL ? TransactionSyntax.findAutoCommit(statements.get(0)).orElse(null) : null;
+if (autoCommit == null) {
+yield call.invokeDriver();
+}
+Object result = autoCommit && !isAutoCommit() ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
+assignedAutoCommit = autoCommit;
+yield result;
+}
       case SEQUENCE -> {
         // Inside a transaction, the service may hold the locks that moving a sequence needs.
         if (transaction == null) {
@@ -126,14 +140,51 @@ final class Session {
       case UNPARSED -> {
         schemaChanged |= DEFINITION.matcher(template).find();
         Object result = executeAccesses(statements, source, call);
-        refreshConstraints();
+noteBoundaries(template, call);
+Matcher use = USE.matcher(template);
+if (use.matches()) {
+noteSetting("setCatalog", use.group(1));
+}
+refreshConstraints();
         yield result;
       }
       default -> executeAccesses(statements, source, call);
     };
   }
 
-  @Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
+  @Nullable Object setAutoCommit(boolean enabled, DriverCall call) throws Throwable {
+assignedAutoCommit = null;
+return enabled ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
+}
+
+/** Records the transactions that {@code script} has begun and ended. {@code call} has returned. */
+private void noteBoundaries(String script, DriverCall call) throws Throwable {
+for (String template : script.split(" ?; ?", -1)) {
+Kind end = TransactionSyntax.findEnd(template, identity.dialect(), explicitlyBegun).orElse(null);
+if (end != null) {
+if (transaction != null && transaction.getWrites().isEmpty()) {
+transaction.endTransaction(end == Kind.COMMIT);
+transaction = null;
+}
+// Outside a transaction, the isolation level that was set for the next one must stay.
+if (transaction != null || explicitlyBegun) {
+var unused = endTransaction(end, call);
+}
+}
+explicitlyBegun |= TransactionSyntax.beginsTransaction(template);
+}
+}
+
+/** Forgets a transaction that the server rolled back, if the service sent no ROLLBACK. */
+private void discardAbortedTransaction() throws SQLException {
+if (transaction != null && commitsEachStatement()) {
+transaction.endTransaction(false);
+transaction = null;
+snapshotReads = snapshotByDefault;
+}
+}
+
+@Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
     Transaction ended = transaction;
     SqlCommand command = createCommand(kind);
     transaction = null;
@@ -158,8 +209,8 @@ final class Session {
 
   private @Nullable Object executeAccesses(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
-    if (commitsEachStatement()) {
-      return createCommand(Kind.AUTOCOMMIT, noteWrites(statements))
+    discardAbortedTransaction();
+if (commitsEachStatement()) { return createCommand(Kind.AUTOCOMMIT, noteWrites(statements))
           .executeStatements(statements, source, call, execution -> {});
     }
     Transaction open = openTransaction();
@@ -174,7 +225,9 @@ final class Session {
             execution -> {
               if (identity.dialect() == SqlDialect.MYSQL
                   && execution.result().errorState().startsWith("40")) {
-                open.failWrites();
+                // InnoDB has ended the transaction.
+open.failWrites();
+explicitlyBegun = false;
               }
               open.addExecution(execution);
             });
@@ -188,10 +241,14 @@ final class Session {
   }
 
   private boolean commitsEachStatement() throws SQLException {
-    Connection connection = connectionReference.get();
-    return !explicitlyBegun
-        && (connection == null || connection.isClosed() || connection.getAutoCommit());
-  }
+    return !explicitlyBegun && isAutoCommit(); }
+
+private boolean isAutoCommit() throws SQLException {
+if (assignedAutoCommit != null) {
+return assignedAutoCommit;
+}
+Connection connection = connectionReference.get();
+return connection == null || connection.isClosed() || connection.getAutoCommit(); }
 
   private Connection getConnection() {
     return Objects.requireNonNull(connectionReference.get());
@@ -245,7 +302,9 @@ final class Session {
     return new WrittenTables(
         monitors,
         schema ->
-            ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema));
+            ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema),
+// PostgreSQL's links cover all schemas.
+schema -> ConstraintMonitor.getLinks(database, schema.isEmpty() || database.dialect() == SqlDialect.POSTGRESQL ? defaultSchema : schema));
   }
 
   private SqlCommand createCommand(Kind kind) {

@@ -50,7 +50,9 @@ final class SqlCommand {
   /** A function whose value an intervening statement would change. */
   private static final Pattern PREVIOUS_RESULT = Pattern.compile("(?i)(found_rows|row_count) ?\\(");
 
-  private final SqlContent.Header header;
+  private static final Pattern MIGRATION = Pattern.compile("(?i)(create|alter|drop|rename|comment|grant|revoke) ");
+
+private final SqlContent.Header header;
 
   SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
     header = new SqlContent.Header(identity, session, kind, tables);
@@ -84,7 +86,7 @@ final class SqlCommand {
     List<Execution> expected = new ArrayList<>(statements.size());
     for (SqlStatement statement : statements) {
       StatementModel model = Templates.getModel(statement);
-      if (model.kind() == StatementModel.Kind.UNPARSED && Tracer.isInsideEntry()) {
+      if (model.kind() == StatementModel.Kind.UNPARSED && (Tracer.isInsideEntry() || !MIGRATION.matcher(statement.template()).lookingAt())) {
         countUnwatched("unparsed SQL: " + statement.template());
       }
       expected.add(new Execution(statement, model, EXPECTED_RESULT));

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.redact.Redactor;
@@ -43,12 +44,12 @@ record SqlContent(
       results.add(execution.result());
     }
     Bytes response = completion == Completion.REPLIED ? SqlResult.encodeAll(results) : Bytes.EMPTY;
-    return new EventContent(
-        header.createOperation(statements, response, completion),
-        completion == Completion.PENDING
-            ? classifier.predictAccesses(header.kind, redacted)
-            : classifier.classifyRequest(header.getEffectiveKind(), redacted),
-        List.of());
+    Operation operation = header.createOperation(statements, response, completion);
+if (completion == Completion.REPLIED && header.kind.executesStatements()) {
+UnwatchedRows.countStatements(redacted, header.tables);
+}
+List<Access> accesses = completion == Completion.PENDING ? classifier.predictAccesses(header.kind, redacted) : classifier.classifyRequest(header.getEffectiveKind(), redacted, SqlCommand::countUnwatched);
+return new EventContent(operation, TableAliases.resolveAccesses(accesses, redacted, header.identity, header.tables.links()), List.of());
   }
 
   @Override

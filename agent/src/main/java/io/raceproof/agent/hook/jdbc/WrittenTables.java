@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The tables that one command writes. An empty name stands for any table of its schema.
  *
  * @param catalog returns the names of a schema, or of the default one for an empty string
+ * @param links returns the links of a schema in the same way
  */
 record WrittenTables(
-    Map<String, ConstraintMonitor> monitorsByTable, Function<String, SchemaNames> catalog) {
+    Map<String, ConstraintMonitor> monitorsByTable, Function<String, SchemaNames> catalog, Function<String, TableLinks> links) {
 
   /** Gives an INSERT without a column list the names of its table's identifiers. */
   Execution nameInsertedColumns(Execution execution) {

@@ -1,5 +1,8 @@
 package io.raceproof.stores.sql.model;
 
+import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
@@ -15,7 +18,23 @@ public record Execution(SqlStatement statement, StatementModel model, SqlResult 
     return new Execution(statement, model, actual);
   }
 
-  /** Returns the known values of each inserted row, by column. */
+  /** Returns the database that holds the table of {@code scan}. On MySQL, a qualifier names it. */
+public SqlIdentity locateScan(TableScan scan, SqlIdentity connection) {
+if (connection.dialect() != SqlDialect.MYSQL || scan.schema().isEmpty() || scan.schema().equalsIgnoreCase(connection.database())) {
+return connection;
+}
+// The model's names are lower-case, but a database's name is case-sensitive.
+Matcher qualifier = Pattern.compile("(?i)(?<![\\w$])(" + Pattern.quote(scan.schema()) + ")`? ?\\.").matcher(statement.template());
+return connection.withDatabase(qualifier.find() ? qualifier.group(1) : scan.schema());
+}
+
+/** Returns the values that the model assigns to no column, such as a function's arguments. */
+List<SqlValue> listUnassignedValues() {
+String[] columns = model.listSlotColumns(statement.values().size());
+return IntStream.range(0, columns.length).filter(index -> columns[index].isEmpty()).mapToObj(statement::getValue).flatMap(value -> value.listElements().stream()).toList();
+}
+
+/** Returns the known values of each inserted row, by column. */
   public List<Map<String, SqlValue>> listInsertedRows() {
     List<Map<String, SqlValue>> rows = new ArrayList<>();
     for (List<Assignment> cells : model.insertedRows()) {

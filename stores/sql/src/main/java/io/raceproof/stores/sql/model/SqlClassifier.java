@@ -1,5 +1,7 @@
 package io.raceproof.stores.sql.model;
 
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -23,10 +25,12 @@ import java.util.Set;
  *
  * <p>A query reads its predicate, each of the predicate's terms, and the identifiers of the rows
  * that it returned. A write changes the terms of its filter and of its new values, and every
- * predicate that the same request has read and that the write may affect. Thread-safe.
+ * predicate that the same request has read and that the write may affect. A column
+ * that is compared with or set to an expression may have any of the statement's unassigned values.
+ * Thread-safe.
  */
 public final class SqlClassifier {
-  private static final int MAX_KEYS_PER_SCAN = 64;
+  private static final int MAX_KEYS_PER_SCAN = 2000;
   private static final int MAX_REMEMBERED_READS = 32;
   private final String store;
 
@@ -44,18 +48,19 @@ public final class SqlClassifier {
     return copy.classifyRequest(kind, executions);
   }
 
-  public synchronized List<Access> classifyRequest(
-      SqlRequest.Kind kind, List<Execution> executions) {
+  public List<Access> classifyRequest(SqlRequest.Kind kind, List<Execution> executions) {
+return classifyRequest(kind, executions, description -> {});
+}
+
+/** Passes {@code unwatched} a description of each statement whose rows the accesses may miss. */
+public synchronized List<Access> classifyRequest( SqlRequest.Kind kind, List<Execution> executions, Consumer<String> unwatched) {
     Set<Access> accesses = new LinkedHashSet<>();
     for (Execution execution : executions) {
       if (kind.executesStatements() && !execution.result().isError()) {
-        addReads(execution, accesses);
+        addReads(execution, accesses, unwatched);
       }
       if (execution.isSettledBy(kind)) {
-        AccessType type = execution.classifyWrite(kind);
-        listWrittenKeys(execution).stream()
-            .limit(MAX_KEYS_PER_SCAN)
-            .forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
+        addWrites(execution, execution.classifyWrite(kind), accesses, unwatched);
       }
     }
     // A collation may ignore case, so each key is also accessed in its folded form.
@@ -66,7 +71,41 @@ public final class SqlClassifier {
     return List.copyOf(accesses);
   }
 
-  private void addReads(Execution execution, Set<Access> accesses) {
+  private void addWrites(Execution write, AccessType type, Set<Access> accesses, Consumer<String> unwatched) {
+Set<String> keys = listWrittenKeys(write);
+limitKeys(keys, write, unwatched).forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
+if (type == AccessType.FAILED_CLAIM) {
+return;
+}
+String tableKey = SqlKeys.formatKey(write.model().getTarget().table(), Map.of());
+if (!write.model().kind().isInsert()) {
+if (keys.equals(Set.of(tableKey))) {
+unwatched.accept("write without an identifying value: " + write.statement().template());
+}
+} else if (!keys.contains(tableKey)) {
+// Any service may have checked for the row by a time, a range or an attribute.
+accesses.add(createAccess(tableKey, AccessType.APPEND, ValueSummary.UNKNOWN));
+}
+}
+
+private static Stream<String> limitKeys(Set<String> keys, Execution execution, Consumer<String> unwatched) {
+if (keys.size() > MAX_KEYS_PER_SCAN) {
+unwatched.accept("key beyond the first " + MAX_KEYS_PER_SCAN + " of " + execution.statement().template());
+}
+return keys.stream().limit(MAX_KEYS_PER_SCAN);
+}
+
+/** Adds the terms of a filter that the model does not express exactly. */
+private static void addAlternatives(Execution execution, TableScan scan, Set<String> keys) {
+boolean identified = !SqlKeys.filterSelective(SqlKeys.listEqualities(scan, execution.statement()).get(0)).isEmpty();
+for (Condition alternative : scan.alternatives()) {
+boolean computed = !alternative.operands().get(0).isKnown();
+(computed && !identified ? execution.listUnassignedValues() : alternative.listValues(execution.statement()))
+.forEach(value -> addTerms(scan.table(), Map.of(alternative.column(), value), keys));
+}
+}
+
+private void addReads(Execution execution, Set<Access> accesses, Consumer<String> unwatched) {
     List<TableScan> scans = execution.model().scans();
     for (int scanIndex = execution.model().kind().isWrite() ? 1 : 0;
         scanIndex < scans.size();
@@ -92,16 +131,10 @@ public final class SqlClassifier {
           rememberRead(new Read(scan, predicate, new RowKeyFilter(rowKeys)));
         }
       }
-      for (Condition alternative : scan.alternatives()) {
-        alternative
-            .listValues(execution.statement())
-            .forEach(value -> addTerms(scan.table(), Map.of(alternative.column(), value), keys));
-      }
-      keys.addAll(rowKeys);
+      addAlternatives(execution, scan, keys);
+keys.addAll(rowKeys);
       ValueSummary summary = summarizeResult(execution.result());
-      keys.stream()
-          .limit(MAX_KEYS_PER_SCAN)
-          .forEach(key -> accesses.add(createAccess(key, AccessType.READ, summary)));
+      limitKeys(keys, execution, unwatched).forEach(key -> accesses.add(createAccess(key, AccessType.READ, summary)));
     }
   }
 
@@ -179,7 +212,14 @@ public final class SqlClassifier {
         }
       }
     }
-    for (StatementModel.Assignment assignment : model.assignments()) {
+    addAlternatives(write, model.getTarget(), keys);
+List<String> computedColumns = model.insertedRows().stream().flatMap(List::stream).filter(cell -> !cell.operand().isKnown()).map(StatementModel.Assignment::column).distinct().toList();
+if (!computedColumns.isEmpty()) {
+for (SqlValue value : write.listUnassignedValues()) {
+computedColumns.forEach(column -> addTerms(table, Map.of(column, value), keys));
+}
+}
+for (StatementModel.Assignment assignment : model.assignments()) {
       if (assignment.mode() == StatementModel.Assignment.Mode.SET
           && SqlKeys.isIdentifier(assignment.column())) {
         addTerms(

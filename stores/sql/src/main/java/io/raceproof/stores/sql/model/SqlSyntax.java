@@ -26,10 +26,9 @@ final class SqlSyntax {
 
   private SqlSyntax() {}
 
-  /** In the result, each literal holds the index of its slot. */
-  static Statement parseTemplate(String template) throws ParseException {
+  /** In the result, each literal holds the index of its slot, from {@code firstSlotIndex}. */ static Statement parseTemplate(String template, int firstSlotIndex) throws ParseException {
     String sql =
-        numberSlots(RESERVED_NAME.matcher(template).replaceAll("\"$1\""))
+        numberSlots(RESERVED_NAME.matcher(template).replaceAll("\"$1\""), firstSlotIndex)
             .replaceFirst("(?i)^replace ", "insert ")
             .replaceFirst("(?i) lock in share mode", " for share")
             .replaceFirst("(?i) ?(\\( ?\\) )?values ?\\( ?\\)$", " default values")
@@ -48,9 +47,9 @@ final class SqlSyntax {
     }
   }
 
-  private static String numberSlots(String template) {
+  private static String numberSlots(String template, int firstSlotIndex) {
     StringBuilder sql = new StringBuilder();
-    int slotIndex = 0;
+    int slotIndex = firstSlotIndex;
     for (int index = 0; index < template.length(); index++) {
       char character = template.charAt(index);
       if (character == '?') {

@@ -62,13 +62,13 @@ public record SqlValue(Type type, String text) {
     };
   }
 
-  /** Returns a value that is equal for texts that differ only in case or accents. */
+  /** Returns a value that is equal for texts that differ only in case, accents or trailing spaces. */
   public SqlValue foldCase() {
     return type == Type.TEXT ? ofText(foldText(text)) : this;
   }
 
   public static String foldText(String text) {
-    String lowerCase = text.toLowerCase(Locale.ROOT);
+    String lowerCase = text.stripTrailing().toLowerCase(Locale.ROOT);
     return lowerCase.chars().allMatch(character -> character < 0x80)
         ? lowerCase
         : Normalizer.normalize(lowerCase, Normalizer.Form.NFD).replaceAll("\\p{M}", "");

@@ -7,7 +7,8 @@ import java.util.Set;
  * One occurrence of a table in a statement. All names are lower-case and unquoted.
  *
  * @param schema empty for an unqualified name
- * @param alternatives the equalities inside disjunctions, which a selected row need not satisfy
+ * @param alternatives the equalities that are no conditions: those inside disjunctions, and those
+ *     whose operand is unknown
  * @param exact whether {@code conditions} and the statement's joins are the whole filter
  * @param filterColumns the columns that select, group or order its rows
  * @param valueColumns the columns whose values enter the result, or {@link #ALL_COLUMNS}. A column

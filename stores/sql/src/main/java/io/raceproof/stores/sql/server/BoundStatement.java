@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Condition;
@@ -52,13 +53,23 @@ record BoundStatement(
         .toList();
   }
 
-  static List<BoundStatement> bindEvents(List<Event> events, Database database) {
+  /** Returns the database of the first table of {@code execution}, or else the connection's. */
+static SqlIdentity locateExecution(Execution execution, SqlIdentity connection) {
+return execution.model().scans().isEmpty() ? connection : execution.locateScan(execution.model().getTarget(), connection);
+}
+
+/** Binds those statements of {@code events} that belong to {@code database}. */
+static List<BoundStatement> bindEvents(List<Event> events, Database database) {
     List<BoundStatement> statements = new ArrayList<>();
     for (Event event : events) {
       SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
       SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
-      for (Execution execution : decodeExecutions(event.operation())) {
-        List<BoundScan> scans = bindScans(execution, database, session.server().schema());
+      SqlIdentity connection = SqlIdentity.valueOf(event.operation().target());
+for (Execution execution : decodeExecutions(event.operation())) {
+if (!database.ownsStatement(locateExecution(execution, connection), connection)) {
+continue;
+}
+List<BoundScan> scans = execution.model().scans().stream().allMatch(scan -> execution.locateScan(scan, connection).database().equals(database.getIdentity().database())) ? bindScans(execution, database, session.server().schema()) : List.of();
         if (scans.isEmpty() || scans.get(0).table().transactional()) {
           statements.add(new BoundStatement(event, kind, session, execution, scans));
         } else if (kind.executesStatements()) {
@@ -283,7 +294,8 @@ record BoundStatement(
     List<TableScan> scans = execution.model().scans();
     List<BoundScan> boundScans = new ArrayList<>();
     for (TableScan scan : scans) {
-      Optional<Table> table = database.findTable(scan.resolveSchema(defaultSchema), scan.table());
+      String schema = scan.resolveSchema(defaultSchema);
+Optional<Table> table = database.findTable(schema, scan.table()).or(() -> database.findPartitionRoot(schema, scan.table()).filter(root -> ignoresPartitionBounds(execution, scan, root)));
       if (table.isEmpty()) {
         return List.of();
       }
@@ -314,7 +326,13 @@ record BoundStatement(
     return boundScans;
   }
 
-  private static List<Condition> transferConditions(
+  /** Whether a scan of a partition means the same as that scan of its {@code root}. */
+private static boolean ignoresPartitionBounds(Execution execution, TableScan scan, Table root) {
+return (scan.role() == TableScan.Role.TARGET && execution.model().kind().isInsert())
+|| root.uniqueKeys().stream().anyMatch(new BoundScan(root, scan, scan.conditions(), execution.statement()).getEqualities()::hasValues);
+}
+
+private static List<Condition> transferConditions(
       List<TableScan> scans, ColumnReference source, ColumnReference destination) {
     TableScan scan = scans.get(source.scanIndex());
     boolean restrictsResult =

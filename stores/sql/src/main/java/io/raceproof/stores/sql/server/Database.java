@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.function.Predicate;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoredValue;
@@ -33,17 +34,21 @@ final class Database implements AutoCloseable {
   private final SqlIdentity identity;
   private final SqlServer server;
   private final Connection connection;
+private final Predicate<String> isSeeded;
 
   private final Map<String, List<Row>> baselines = new HashMap<>();
   private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
   private final Spellings spellings = new Spellings();
   private final RowCodec codec = new RowCodec();
   private boolean wholeSecondTimes;
+private Map<String, String> rootsByPartition = Map.of();
   private List<Table> tables = List.of();
   private StoredCode storedCode = new StoredCode(List.of());
   private List<List<SqlValue>> schemaVersion = List.of();
 
-  Database(SqlIdentity identity, SqlServer server) throws SQLException {
+  /** {@code isSeeded} tells whether a database of that name on the server has an instance. */
+Database(SqlIdentity identity, SqlServer server, Predicate<String> isSeeded) throws SQLException {
+this.isSeeded = isSeeded;
     this.identity = identity;
     this.server = server;
 
@@ -55,7 +60,12 @@ final class Database implements AutoCloseable {
     return identity;
   }
 
-  Resource createResource(String key, String column) {
+  /** Whether this database answers for a statement on {@code location} from {@code connection}. */
+boolean ownsStatement(SqlIdentity location, SqlIdentity connection) {
+return (isSeeded.test(location.database()) ? location : connection).database().equals(identity.database());
+}
+
+Resource createResource(String key, String column) {
     return new Resource(identity.toString(), key, column);
   }
 
@@ -67,7 +77,8 @@ final class Database implements AutoCloseable {
       constraintsBySchema.clear();
       storedCode = StoredCode.of(Queries.listRows(connection, server.getStoredCodeQuery()));
       wholeSecondTimes = server.storesRealSeconds(connection);
-      tables = new SchemaReader(server, connection, spellings).readTables();
+      rootsByPartition = server.listPartitions(connection);
+tables = new SchemaReader(server, connection, spellings).readTables();
       for (Table table : tables) {
         if (!baselines.containsKey(table.quotedName())) {
           baselines.put(table.quotedName(), readRows(table));
@@ -159,7 +170,12 @@ final class Database implements AutoCloseable {
         .max(Comparator.comparing(table -> table.schema().equals(schema)));
   }
 
-  List<Row> getBaseline(Table table) {
+  /** Finds the table to which {@code partition} belongs. */
+Optional<Table> findPartitionRoot(String schema, String partition) {
+return Optional.ofNullable(rootsByPartition.get(partition)).flatMap(root -> findTable(schema, root));
+}
+
+List<Row> getBaseline(Table table) {
     return baselines.getOrDefault(table.quotedName(), List.of());
   }
 

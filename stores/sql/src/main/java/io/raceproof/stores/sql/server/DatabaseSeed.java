@@ -36,7 +36,7 @@ final class DatabaseSeed {
   DatabaseSeed(Database database, List<Event> serverEvents, Predicate<Event> replayed) {
     this.database = database;
     this.replayed = replayed;
-    recordedEvents = filterEvents(serverEvents);
+    recordedEvents = serverEvents;
   }
 
   Database getDatabase() {
@@ -94,7 +94,7 @@ final class DatabaseSeed {
 
   List<UnknownRead> findUnknownReads(List<Event> runEvents) throws SQLException {
     return new UnknownReadFinder(database, state, recorded)
-        .findUnknownReads(BoundStatement.bindEvents(filterEvents(runEvents), database));
+        .findUnknownReads(BoundStatement.bindEvents(runEvents, database));
   }
 
   Map<EventId, Set<Access>> resolveAccesses(List<Event> runEvents) throws SQLException {
@@ -108,7 +108,7 @@ final class DatabaseSeed {
               database.readRows(table)));
     }
     List<Event> events = filterEvents(runEvents);
-    List<BoundStatement> statements = BoundStatement.bindEvents(events, database);
+    List<BoundStatement> statements = BoundStatement.bindEvents(runEvents, database);
     Map<EventId, Set<Access>> accesses =
         new AccessResolver(database, changes, recorded).resolveAccesses(statements);
     // A commit or rollback has no effect on a table without transactions.

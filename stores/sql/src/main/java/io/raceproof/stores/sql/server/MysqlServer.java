@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.Map;
 import static io.raceproof.stores.sql.server.Queries.executeStatement;
 import static io.raceproof.stores.sql.server.Queries.quoteName;
 
@@ -174,8 +175,7 @@ final class MysqlServer implements SqlServer {
   }
 
   @Override
-  public List<String> listPartitions(Connection connection) {
-    return List.of();
+  public Map<String, String> listPartitions(Connection connection) { return Map.of();
   }
 
   @Override

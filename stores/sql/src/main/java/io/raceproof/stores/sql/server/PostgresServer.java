@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.Map;
 import static io.raceproof.stores.sql.server.Queries.executeStatement;
 import static io.raceproof.stores.sql.server.Queries.quoteName;
 import static java.util.Objects.requireNonNull;
@@ -193,8 +194,9 @@ final class PostgresServer implements SqlServer {
   }
 
   @Override
-  public List<String> listPartitions(Connection connection) throws SQLException {
-    return Queries.listTexts(connection, "SELECT relname FROM pg_class WHERE relispartition");
+  public Map<String, String> listPartitions(Connection connection) throws SQLException {
+return Queries.listRows(connection, "SELECT lower(c.relname), lower(r.relname) FROM pg_class c JOIN pg_class r ON r.oid = pg_partition_root(c.oid) WHERE c.relispartition").stream()
+.collect(Collectors.toMap(row -> row.get(0).text(), row -> row.get(1).text(), (first, second) -> first));
   }
 
   @Override

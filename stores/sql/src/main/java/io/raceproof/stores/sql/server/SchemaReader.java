@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.stores.sql.model.SqlValue;
@@ -49,10 +50,10 @@ final class SchemaReader {
             metadata.getTables(catalog, null, "%", new String[] {"TABLE", "PARTITIONED TABLE"}),
             "TABLE_SCHEM",
             "TABLE_NAME");
-    List<String> partitions = server.listPartitions(connection);
+    Set<String> partitions = server.listPartitions(connection).keySet();
     List<Table> tables = new ArrayList<>();
     for (List<String> name : names) {
-      if (!partitions.contains(name.get(1))
+      if (!partitions.contains(toLowerCase(name.get(1)))
           && !MIGRATION_TABLE.matcher(toLowerCase(name.get(1))).matches()) {
         tables.add(
             readTable(
@@ -69,16 +70,18 @@ final class SchemaReader {
     String quotedName =
         (schema.isEmpty() ? "" : Queries.quoteName(connection, schema) + ".")
             + Queries.quoteName(connection, name);
-    return new Table(
+    List<Table.Column> columns = readColumns(schema, name);
+Set<String> foldedColumns = new HashSet<>(server.listCaseInsensitiveColumns(connection, schema, name));
+columns.stream().filter(column -> column.typeName().equals("uuid")).forEach(column -> foldedColumns.add(column.name()));
+return new Table(
         toLowerCase(schema),
         toLowerCase(name),
         quotedName,
         toLowerCase(ambiguous ? schema + "." + name : name),
-        readColumns(schema, name),
-        readUniqueKeys(schema, name),
+        columns, readUniqueKeys(schema, name),
         readForeignKeys(schema, name),
         server.isTransactional(connection, name),
-        Set.copyOf(server.listCaseInsensitiveColumns(connection, schema, name)),
+        Set.copyOf(foldedColumns),
         spellings);
   }
 

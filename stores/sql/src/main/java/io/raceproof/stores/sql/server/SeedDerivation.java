@@ -252,6 +252,9 @@ final class SeedDerivation {
     BoundScan target = write.getTarget();
     SqlResult result = write.getResult();
     Set<RowHistory> affected = new LinkedHashSet<>();
+// If a list of unique keys affected as many rows, each key has its row.
+List<BoundScan> alternatives = target.splitAlternatives();
+boolean onePerKey = alternatives.size() == result.updateCount() && result.rows().isEmpty() && target.table().uniqueKeys().stream().anyMatch(alternatives.get(0).getEqualities()::hasValues);
     for (int index = 0;
         index
             < Math.min(
@@ -269,9 +272,8 @@ final class SeedDerivation {
                         column,
                         RowHistory.undoWrite(column, value, write, Timeline.Visibility.VISIBLE)));
       }
-      affected.add(
-          state.observeRow(
-              target, target.getEqualities().withDefaults(new Row(returned)), write, affected));
+      BoundScan scan = onePerKey ? alternatives.get(index) : target;
+affected.add( state.observeRow( scan, scan.getEqualities().withDefaults(new Row(returned)), write, affected));
     }
     affected.forEach(row -> row.addWrite(write));
     state.addScans(write, write.isResultComplete() && !affected.isEmpty());

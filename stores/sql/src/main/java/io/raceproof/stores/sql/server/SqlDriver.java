@@ -104,7 +104,9 @@ public final class SqlDriver implements StoreDriver {
 
   @Override
   public String getPattern(Resource key) {
-    return SqlKeys.getTable(key.key());
+    // Only a sandbox qualifies a table, if another schema has one of that name.
+String table = SqlKeys.getTable(key.key());
+return table.substring(table.lastIndexOf('.') + 1);
   }
 
   @Override

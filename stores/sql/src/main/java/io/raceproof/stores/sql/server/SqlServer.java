@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.Map;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.Closeable;
@@ -54,8 +55,8 @@ interface SqlServer extends Closeable {
     return false;
   }
 
-  /** Returns the names of the tables whose rows also belong to a partitioned table. */
-  List<String> listPartitions(Connection connection) throws SQLException;
+  /** Returns the root table of each partition, by lower-case names. */
+  Map<String, String> listPartitions(Connection connection) throws SQLException;
 
   /**
    * Moves each sequence of the connection's database to {@link GeneratedKeys}, and on by the next

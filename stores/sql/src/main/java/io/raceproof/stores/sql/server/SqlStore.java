@@ -1,5 +1,9 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.TableScan;
+import io.raceproof.stores.sql.model.Execution;
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.protocol.codec.Bytes;
@@ -42,7 +46,9 @@ import org.jspecify.annotations.Nullable;
  * engine, so the server starts on the first {@link #prepareOperation}. Thread-safe.
  */
 final class SqlStore implements PrivateStore {
-  private final StoreEnvironment environment;
+  private static final Set<String> MYSQL_SYSTEM_DATABASES = Set.of("information_schema", "performance_schema", "mysql", "sys");
+
+private final StoreEnvironment environment;
   private final int port;
   private final Map<String, Database> databases = new LinkedHashMap<>();
   private final Map<String, String> databasesByAlias = new HashMap<>();
@@ -98,11 +104,16 @@ final class SqlStore implements PrivateStore {
           server.applySetting(setting);
         }
       }
-      if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
-        server.createDatabase(identity.database(), recordedServer.schema());
-        runScripts(server, identity.database(), identity.database());
-        databases.put(identity.database(), new Database(identity, server));
-      }
+      addDatabase(server, identity, recordedServer.schema());
+if (identity.dialect() == SqlDialect.MYSQL && operation.completion() == Completion.REPLIED) {
+for (Execution execution : BoundStatement.decodeExecutions(operation)) {
+for (TableScan scan : execution.model().scans()) {
+if (!MYSQL_SYSTEM_DATABASES.contains(scan.schema())) {
+addDatabase(server, execution.locateScan(scan, identity), "");
+}
+}
+}
+}
       if (!alias.isEmpty()) {
         runScripts(server, identity.database(), alias);
       }
@@ -119,7 +130,15 @@ final class SqlStore implements PrivateStore {
     }
   }
 
-  /** A service that connected before its pooler's alias was known has a database of that name. */
+  private void addDatabase(SqlServer target, SqlIdentity identity, String schema) throws IOException, SQLException {
+if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
+target.createDatabase(identity.database(), schema);
+runScripts(target, identity.database(), identity.database());
+databases.put(identity.database(), new Database(identity, target, databases::containsKey));
+}
+}
+
+/** A service that connected before its pooler's alias was known has a database of that name. */
   @Override
   public synchronized boolean isMisrouted(Operation recorded) {
     return databases.containsKey(
@@ -161,7 +180,8 @@ final class SqlStore implements PrivateStore {
   @Override
   public synchronized Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
     for (Event event : events) {
-      String error = scriptErrors.get(resolveAlias(event.operation()).database());
+      SqlIdentity connection = resolveAlias(event.operation());
+String error = scriptErrors.isEmpty() ? null : Stream.concat(Stream.of(connection), BoundStatement.decodeExecutions(event.operation()).stream().map(execution -> BoundStatement.locateExecution(execution, connection))).flatMap(location -> Stream.ofNullable(scriptErrors.get(location.database()))).findFirst().orElse(null);
       // The failed statement may have created the constraint that makes the code correct.
       if (error != null && replayed.test(event)) {
         throw new SandboxException(
@@ -288,7 +308,8 @@ final class SqlStore implements PrivateStore {
     @Override
     public List<Event> resolveAccesses(List<Event> runEvents) {
       Map<EventId, Set<Access>> accesses = new HashMap<>();
-      forEachDatabase(seed -> accesses.putAll(seed.resolveAccesses(runEvents)));
+      // A commit may settle writes to several databases.
+forEachDatabase(seed -> seed.resolveAccesses(runEvents).forEach((id, own) -> accesses.computeIfAbsent(id, unused -> new LinkedHashSet<>()).addAll(own)));
       return runEvents.stream()
           .map(
               event ->

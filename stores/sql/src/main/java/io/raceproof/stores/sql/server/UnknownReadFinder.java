@@ -24,7 +24,9 @@ final class UnknownReadFinder {
   private static final Pattern WRITING_STATEMENT =
       Pattern.compile("(?i)(^|[{(;)] ?)(insert|update|delete|merge|replace|call) ");
 
-  private final Database database;
+  private static final Pattern TABLE_QUERY = Pattern.compile("(?i)\\bselect\\b.*\\bfrom\\b");
+
+private final Database database;
   private final RecordedState state;
   private final List<BoundStatement> recorded;
   private final ConstraintCheck constraints;
@@ -109,11 +111,8 @@ final class UnknownReadFinder {
     boolean modeled =
         statement.getModel().kind() != Kind.UNPARSED
             && statement.scans().size() == statement.getModel().scans().size();
-    if (knowledge
-        .streamRepetitions(statement)
-        .anyMatch(other -> other.getResult().equals(result))) {
-      return;
-    }
+    boolean hidesRows = !modeled && result.columns().isEmpty() && !result.isError() && !mayWrite(statement) && TABLE_QUERY.matcher(statement.execution().statement().template()).find();
+if (!hidesRows && knowledge .streamRepetitions(statement) .anyMatch(other -> other.getResult().equals(result))) { return; }
     if (result.errorState().startsWith("42")) {
       addRead(
           statement,

@@ -26,16 +26,16 @@ class SqlClassifierTest {
       UPDATE stock SET n = 4, version = 3 WHERE id = 7 AND version = 2 | CLAIM stock:id=7
       UPDATE stock SET n = greatest(n - 1, 0) WHERE 7 = id | UPDATE stock:id=7
       DELETE FROM shop.lines WHERE cart_id IN (1, 2) AND status = 'x' | DELETE lines:cart_id=1; DELETE lines:cart_id=2
-      INSERT INTO uses (code, status, at) VALUES ('A', 'new', now()), ('B', 'new', now()) | APPEND uses:code=A; APPEND uses:code=B; APPEND uses:code=a; APPEND uses:code=b
-      INSERT INTO uses (code) VALUES ('A') | APPEND uses:code=A; APPEND uses:code=a
+      INSERT INTO uses (code, status, at) VALUES ('A', 'new', now()), ('B', 'new', now()) | APPEND uses:code=A; APPEND uses:code=B; APPEND uses:*; APPEND uses:code=a; APPEND uses:code=b
+      INSERT INTO uses (code) VALUES ('A') | APPEND uses:code=A; APPEND uses:*; APPEND uses:code=a
       SELECT 1 FROM users WHERE name = 'ann' OR (email = 'a@b' AND status = 'new') | READ users:*; READ users:name=ann; READ users:email=a@b
-      INSERT INTO uses SET code = 'A' | APPEND uses:code=A; APPEND uses:code=a
-      INSERT IGNORE INTO uses (code) VALUES ('A') | CLAIM uses:code=A; CLAIM uses:code=a
-      INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A; CLAIM uses:code=a
-      INSERT INTO t (id, total) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = t.total + EXCLUDED.total | INCREMENT t:id=1
-      INSERT INTO t (id, total) VALUES (1, 2) ON DUPLICATE KEY UPDATE total = VALUES(total) | WRITE t:id=1
-      REPLACE INTO t (id, total) VALUES (1, 2) | WRITE t:id=1
-      INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A; READ uses:code=a; CLAIM uses:code=a
+      INSERT INTO uses SET code = 'A' | APPEND uses:code=A; APPEND uses:*; APPEND uses:code=a
+      INSERT IGNORE INTO uses (code) VALUES ('A') | CLAIM uses:code=A; APPEND uses:*; CLAIM uses:code=a
+      INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A; APPEND uses:*; CLAIM uses:code=a
+      INSERT INTO t (id, total) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = t.total + EXCLUDED.total | INCREMENT t:id=1; APPEND t:*
+      INSERT INTO t (id, total) VALUES (1, 2) ON DUPLICATE KEY UPDATE total = VALUES(total) | WRITE t:id=1; APPEND t:*
+      REPLACE INTO t (id, total) VALUES (1, 2) | WRITE t:id=1; APPEND t:*
+      INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A; APPEND uses:*; READ uses:code=a; CLAIM uses:code=a
       SELECT EXISTS (SELECT 1 FROM users WHERE lower(email) = lower('a@b')) | READ users:email=a@b
       SELECT coalesce(sum(amount), 0) FROM ledger WHERE account_id = 3 AND at > now() - interval '1 day' | READ ledger:account_id=3
       SELECT * FROM jobs WHERE status = 'new' LIMIT 1 FOR UPDATE SKIP LOCKED | READ jobs:*
@@ -44,7 +44,7 @@ class SqlClassifierTest {
       select u.id from users u where u.name='a' fetch first 1 rows only | READ users:name=a
       SELECT l.sku FROM orders o JOIN lines l ON l.order_id = o.id WHERE o.id = 9 | READ orders:id=9; READ lines:order_id=9
       UPDATE stock SET number = number - 1 WHERE uuid = 'a'::uuid | INCREMENT stock:uuid=a
-      INSERT INTO returns (key, year) VALUES ('a', 2027) | APPEND returns:key=a; APPEND returns:year=2027
+      INSERT INTO returns (key, year) VALUES ('a', 2027) | APPEND returns:key=a; APPEND returns:year=2027; APPEND returns:*
       SELECT year(at), extract(year from at) FROM settings WHERE key = cast('a' as uuid) AND at > now() - interval 1 year FOR KEY SHARE | READ settings:key=a
       SELECT n FROM stock WHERE (id = 1 OR id = 2) | READ stock:id=1; READ stock:id=2
       SELECT n FROM stock WHERE id = 1 OR sku = 2 | READ stock:*; READ stock:id=1; READ stock:sku=2
@@ -63,6 +63,10 @@ class SqlClassifierTest {
       textBlock =
           """
       CALL reserve(1) | UNPARSED
+      SET @balance = (SELECT n FROM t WHERE id = 1) | UNPARSED
+      SET @held = reserve(1) | UNPARSED
+      SET @tenant = 7 | SESSION
+      SET STATEMENT max_statement_time = 5 FOR CALL reserve(1) | UNPARSED
       {call reserve(?)} | UNPARSED
       SELECT reserve(1) | UNPARSED
       UPDATE a SET n = 1; UPDATE b SET n = 1 | UNPARSED
@@ -127,7 +131,7 @@ class SqlClassifierTest {
         .contains("APPEND seats:seat=3,show_id=5");
     assertThat(
             classify(Kind.AUTOCOMMIT, "INSERT INTO seats (show_id, seat) VALUES (5, 4)", ONE_ROW))
-        .containsExactly("APPEND seats:seat=4", "APPEND seats:show_id=5");
+        .containsExactly("APPEND seats:seat=4", "APPEND seats:show_id=5", "APPEND seats:*");
   }
 
   @Test
@@ -156,7 +160,7 @@ class SqlClassifierTest {
 
     assertThat(classifier.classifyRequest(Kind.AUTOCOMMIT, List.of(insert)))
         .map(access -> access.resource().key())
-        .containsExactly("items:cart_id=5", "items:id=3");
+        .containsExactly("items:cart_id=5", "items:id=3", "items:*");
   }
 
   @Test
