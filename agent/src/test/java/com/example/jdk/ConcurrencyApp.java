@@ -15,26 +15,36 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Random;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.UUID;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Delayed;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -56,13 +66,27 @@ public final class ConcurrencyApp {
     void run() throws Exception;
   }
 
+  private static final class DueWork implements Delayed {
+    @Override
+    public long getDelay(TimeUnit unit) {
+      return 0;
+    }
+
+    @Override
+    public int compareTo(Delayed other) {
+      return Long.compare(0, other.getDelay(TimeUnit.NANOSECONDS));
+    }
+  }
+
   private ConcurrencyApp() throws IOException {}
 
   public static void main(String[] arguments) throws IOException {
     ConcurrencyApp app = new ConcurrencyApp();
     app.addJoinedIdioms();
     app.addUnjoinedIdioms();
+    app.addQueueIdioms();
     app.addJobs();
+    app.addWaitingLoops();
     app.server.createContext("/mark", exchange -> respond(exchange, "marked"));
     app.server.createContext("/values", exchange -> respond(exchange, consumeValues()));
     app.server.createContext("/silent", exchange -> {});
@@ -153,6 +177,15 @@ public final class ConcurrencyApp {
 
   private void addUnjoinedIdioms() {
     addIdiom("execute", () -> pool.execute(() -> mark("inner")));
+    addIdiom(
+        "execute-after-signals",
+        () -> {
+          for (int index = 0; index < 70; index++) {
+            new CompletableFuture<String>().complete("");
+            new CountDownLatch(1).countDown();
+          }
+          pool.execute(() -> mark("inner"));
+        });
     addIdiom("one-way", () -> markAsync("inner"));
     addIdiom("timer", () -> new Timer().schedule(createTimerTask("inner", 1), 1));
     addIdiom("queue-reference", () -> List.of("inner").forEach(queue::add));
@@ -185,6 +218,80 @@ public final class ConcurrencyApp {
           while (true) {
             mark(queue.take());
           }
+        });
+  }
+
+  private void addQueueIdioms() {
+    DelayQueue<DueWork> delayed = new DelayQueue<>();
+    addWorker("delay-queue", () -> delayed.put(new DueWork()), () -> delayed.take());
+    BlockingDeque<String> deque = new LinkedBlockingDeque<>();
+    addWorker("deque-ends", () -> deque.putLast(""), () -> deque.takeFirst());
+    TransferQueue<String> transfers = new LinkedTransferQueue<>();
+    addWorker("transfer", () -> transfers.transfer(""), () -> transfers.take());
+    BlockingQueue<String> added = new LinkedBlockingQueue<>();
+    addWorker("add-all", () -> added.addAll(List.of("")), () -> added.take());
+    BlockingQueue<String> drained = new LinkedBlockingQueue<>();
+    addWorker(
+        "drain",
+        () -> drained.put(""),
+        () -> {
+          while (drained.drainTo(new ArrayList<>()) == 0) {
+            Thread.sleep(5);
+          }
+        });
+    BlockingQueue<String> batched = new LinkedBlockingQueue<>();
+    addWorker(
+        "take-then-drain",
+        () -> batched.put(""),
+        () -> {
+          batched.take();
+          batched.drainTo(new ArrayList<>());
+        });
+  }
+
+  private void addWorker(String name, Action send, Action receive) {
+    addIdiom(name, send);
+    pool.submit(
+        () -> {
+          while (true) {
+            receive.run();
+            mark("inner");
+          }
+        });
+  }
+
+  @SuppressWarnings("WaitNotInLoop")
+  private void addWaitingLoops() {
+    addLoop("latch-loop", () -> new CountDownLatch(1).await(1, TimeUnit.MILLISECONDS));
+    addLoop("semaphore-loop", () -> new Semaphore(0).tryAcquire(1, TimeUnit.MILLISECONDS));
+    addLoop(
+        "monitor-loop",
+        () -> {
+          synchronized (this) {
+            wait(1);
+          }
+        });
+    addLoop(
+        "condition-loop",
+        () -> {
+          Lock lock = new ReentrantLock();
+          lock.lock();
+          try {
+            lock.newCondition().await(1, TimeUnit.MILLISECONDS);
+          } finally {
+            lock.unlock();
+          }
+        });
+  }
+
+  private void addLoop(String name, Action pause) {
+    pool.submit(
+        () -> {
+          for (int pass = 0; pass < 2; pass++) {
+            mark(name);
+            pause.run();
+          }
+          return null;
         });
   }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +45,7 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
 
   private final Instrumentation instrumentation;
 
-  /** By class name, with one element for each version of the class. */
-  private final Map<String, Set<CalledMethods>> calledMethods = new ConcurrentHashMap<>();
+  private final CalledMethodsTable calledMethods = new CalledMethodsTable();
 
   /** The signatures of the methods on frequent stacks, by class name. */
   private final Map<String, Set<Integer>> methodsOnStacks = new ConcurrentHashMap<>();
@@ -110,8 +108,8 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
     String className =
-        loader == null || internalName == null ? null : internalName.replace('/', '.');
-    if (className == null || !CodeOwner.isStableApplicationClass(className)) {
+        internalName == null ? null : internalName.replace('/', '.');
+    if (loader == null || className == null || !CodeOwner.isStableApplicationClass(className)) {
       return null;
     }
     try {
@@ -121,7 +119,7 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
         return null; // Retransforming an annotated record breaks it (JDK-8315575, JDK-8376185).
       }
       CalledMethods called = new CalledMethods(reader);
-      calledMethods.computeIfAbsent(className, name -> new CopyOnWriteArraySet<>()).add(called);
+      calledMethods.addVersion(loader, className, called);
       if ((!methodsOnStacks.containsKey(className) && !called.containsAny(signaturesOnStacks))
           || reader.readUnsignedShort(MAJOR_VERSION_OFFSET) < Opcodes.V1_7) {
         // Any result makes the JVM keep the original class file.
@@ -205,22 +203,20 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
       addedClasses = new HashSet<>();
       addedSignatures = new HashSet<>();
     }
-    classNames.retainAll(calledMethods.keySet());
-    calledMethods.forEach(
-        (className, versions) -> {
-          if (versions.stream().anyMatch(called -> called.containsAny(signatures))) {
-            classNames.add(className);
-          }
-        });
     try {
       // One call is atomic, so no method is woven before its callers.
       instrumentation.retransformClasses(
           Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
-              .filter(type -> classNames.contains(type.getName()))
+              .filter(type -> needsWeaving(type, classNames, signatures))
               .toArray(Class<?>[]::new));
     } catch (UnmodifiableClassException | RuntimeException | LinkageError | InternalError failure) {
       AgentLog.logWarning("some sites need backtraces, which cost more CPU: " + failure);
     }
     onWoven.run();
+  }
+
+  private boolean needsWeaving(Class<?> type, Set<String> classNames, Set<Integer> signatures) {
+    return calledMethods.findVersions(type).stream()
+        .anyMatch(called -> classNames.contains(type.getName()) || called.containsAny(signatures));
   }
 }

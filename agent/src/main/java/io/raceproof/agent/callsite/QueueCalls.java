@@ -8,13 +8,14 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.util.WeakIdentityMap;
 import java.nio.Buffer;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TransferQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ public final class QueueCalls {
 
   private QueueCalls() {}
 
-  private interface Insertion<X extends Exception> {
+  interface Insertion<X extends Exception> {
     boolean insert() throws X;
   }
 
@@ -59,15 +60,13 @@ public final class QueueCalls {
   }
 
   public static <E> @Nullable E poll(Queue<E> queue) {
-    beginWait(queue);
-    if (isConcurrent(queue)) {
-      PolledQueues.getCurrent().addQueue(queue);
-    }
-    E element = queue.poll();
-    if (element == null && isConcurrent(queue)) {
-      AgentRuntime.getBackend().addQueuePoller(queue);
-    }
-    return receiveElement(queue, element);
+    beginPoll(queue);
+    return finishPoll(queue, queue.poll());
+  }
+
+  public static <E> @Nullable E remove(Queue<E> queue) {
+    beginPoll(queue);
+    return finishPoll(queue, queue.remove());
   }
 
   public static <E> @Nullable E poll(BlockingQueue<E> queue, long timeout, TimeUnit unit)
@@ -76,30 +75,57 @@ public final class QueueCalls {
     return receiveElement(queue, queue.poll(timeout, unit));
   }
 
-  public static <E> int drainTo(BlockingQueue<E> queue, Collection<? super E> target) {
-    return discardTasks(queue, target, queue.drainTo(target));
+  public static void put(DelayQueue<Delayed> queue, Delayed element) throws InterruptedException {
+    put((BlockingQueue<Delayed>) queue, element);
   }
 
-  public static <E> int drainTo(
-      BlockingQueue<E> queue, Collection<? super E> target, int maxCount) {
-    return discardTasks(queue, target, queue.drainTo(target, maxCount));
+  public static boolean add(DelayQueue<Delayed> queue, Delayed element) {
+    return add((Queue<Delayed>) queue, element);
   }
 
-  /**
-   * A batch belongs to no single trace, so its elements' tasks never run. Returns {@code
-   * drainedCount}.
-   */
-  private static int discardTasks(Queue<?> queue, Collection<?> target, int drainedCount) {
-    HandOffs handOffs = drainedCount == 0 ? null : HAND_OFFS.get(queue);
-    if (handOffs != null && target instanceof ArrayList<?> batch) {
-      AgentRuntime.runGuarded(
-          "jdk-concurrent",
-          () -> batch.subList(batch.size() - drainedCount, batch.size()).forEach(handOffs::cancel));
-    }
-    return drainedCount;
+  public static boolean offer(DelayQueue<Delayed> queue, Delayed element) {
+    return offer((Queue<Delayed>) queue, element);
   }
 
-  private static <X extends Exception> boolean sendElement(
+  public static boolean offer(
+      DelayQueue<Delayed> queue, Delayed element, long timeout, TimeUnit unit)
+      throws InterruptedException {
+    return offer((BlockingQueue<Delayed>) queue, element, timeout, unit);
+  }
+
+  public static @Nullable Delayed take(DelayQueue<Delayed> queue) throws InterruptedException {
+    return take((BlockingQueue<Delayed>) queue);
+  }
+
+  public static @Nullable Delayed poll(DelayQueue<Delayed> queue) {
+    return poll((Queue<Delayed>) queue);
+  }
+
+  public static @Nullable Delayed poll(DelayQueue<Delayed> queue, long timeout, TimeUnit unit)
+      throws InterruptedException {
+    return poll((BlockingQueue<Delayed>) queue, timeout, unit);
+  }
+
+  public static <E> void transfer(TransferQueue<E> queue, E element) throws InterruptedException {
+    sendElement(
+        queue,
+        element,
+        () -> {
+          queue.transfer(element);
+          return true;
+        });
+  }
+
+  public static <E> boolean tryTransfer(TransferQueue<E> queue, E element) {
+    return sendElement(queue, element, () -> queue.tryTransfer(element));
+  }
+
+  public static <E> boolean tryTransfer(
+      TransferQueue<E> queue, E element, long timeout, TimeUnit unit) throws InterruptedException {
+    return sendElement(queue, element, () -> queue.tryTransfer(element, timeout, unit));
+  }
+
+  static <X extends Exception> boolean sendElement(
       Queue<?> queue, Object element, Insertion<X> insertion) throws X {
     if (!isConcurrent(queue)) {
       return insertion.insert();
@@ -127,7 +153,7 @@ public final class QueueCalls {
   }
 
   /** Returns the table that now holds a task for {@code element}, or null. */
-  private static @Nullable HandOffs forkForElement(Queue<?> queue, Object element) {
+  static @Nullable HandOffs forkForElement(Queue<?> queue, Object element) {
     try {
       Task task =
           isWorkItem(queue, element) && !returnsToPool(queue) ? Tracer.forkCurrentTask() : null;
@@ -143,13 +169,31 @@ public final class QueueCalls {
     }
   }
 
-  private static void beginWait(Queue<?> queue) {
+  static @Nullable HandOffs findHandOffs(Queue<?> queue) {
+    return HAND_OFFS.get(queue);
+  }
+
+  static void beginPoll(Queue<?> queue) {
+    beginWait(queue);
+    if (isConcurrent(queue)) {
+      PolledQueues.getCurrent().addQueue(queue);
+    }
+  }
+
+  static <E> @Nullable E finishPoll(Queue<E> queue, @Nullable E element) {
+    if (element == null && isConcurrent(queue)) {
+      AgentRuntime.getBackend().addQueuePoller(queue);
+    }
+    return receiveElement(queue, element);
+  }
+
+  static void beginWait(Queue<?> queue) {
     if (isConcurrent(queue) && HAND_OFFS.get(queue) != null) {
       Loops.beginQueueWait();
     }
   }
 
-  private static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
+  static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
     try {
       if (element != null && isWorkItem(queue, element)) {
         HandOffs handOffs = HAND_OFFS.get(queue);
@@ -169,7 +213,7 @@ public final class QueueCalls {
     return !(queue instanceof BlockingQueue) && PolledQueues.getCurrent().containsQueue(queue);
   }
 
-  private static boolean isConcurrent(Queue<?> queue) {
+  static boolean isConcurrent(Queue<?> queue) {
     return queue instanceof ConcurrentLinkedQueue
         || queue instanceof ConcurrentLinkedDeque
         || queue instanceof BlockingQueue;
@@ -179,7 +223,7 @@ public final class QueueCalls {
    * A queue of connections or buffers is a pool, whose elements carry no work. So is a non-blocking
    * queue of anything but the application's objects.
    */
-  private static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
+  static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
     return element != null
         && isConcurrent(queue)
         && !(element instanceof AutoCloseable || element instanceof Buffer)

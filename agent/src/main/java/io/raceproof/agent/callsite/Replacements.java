@@ -5,17 +5,23 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TransferQueue;
+import java.util.concurrent.locks.Condition;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -26,6 +32,12 @@ import org.objectweb.asm.Type;
  * value, the hash of the calling method. Thread-safe.
  */
 final class Replacements {
+  private static final String DEQUE_TYPES =
+      "util/Deque util/concurrent/BlockingDeque util/concurrent/LinkedBlockingDeque util/concurrent/ConcurrentLinkedDeque";
+  private static final String QUEUE_TYPES =
+      DEQUE_TYPES
+          + " util/Queue util/AbstractQueue util/concurrent/BlockingQueue util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/TransferQueue util/concurrent/LinkedTransferQueue util/concurrent/DelayQueue util/concurrent/ConcurrentLinkedQueue";
+
   /** {@code receivers} holds the descriptors under which the holder's methods take a receiver. */
   private record Rule(Class<?> holderClass, List<String> receivers, boolean takesCaller) {
     String getHolder() {
@@ -60,11 +72,19 @@ final class Replacements {
         TimeUnit.class,
         CountDownLatch.class,
         CompletableFuture.class);
+    addRule(TimedWaitCalls.class, "lang/Object", Object.class);
+    addRule(TimedWaitCalls.class, "util/concurrent/CountDownLatch", CountDownLatch.class);
+    addRule(TimedWaitCalls.class, "util/concurrent/Semaphore", Semaphore.class);
+    addRule(TimedWaitCalls.class, "util/concurrent/locks/Condition", Condition.class);
     addRule(
         QueueCalls.class,
-        "util/Queue util/AbstractQueue util/concurrent/BlockingQueue util/concurrent/BlockingDeque util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/LinkedBlockingDeque util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/LinkedTransferQueue util/concurrent/ConcurrentLinkedQueue util/concurrent/ConcurrentLinkedDeque",
+        QUEUE_TYPES,
         Queue.class,
-        BlockingQueue.class);
+        BlockingQueue.class,
+        DelayQueue.class,
+        TransferQueue.class);
+    addRule(QueueBatchCalls.class, QUEUE_TYPES, Queue.class, BlockingQueue.class);
+    addRule(DequeCalls.class, DEQUE_TYPES, Deque.class, BlockingDeque.class);
   }
 
   /** Whether a class that references this method may have a call to rewrite. */

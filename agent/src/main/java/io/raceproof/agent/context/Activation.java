@@ -16,6 +16,10 @@ public final class Activation implements AutoCloseable {
   @Nullable Iteration iteration;
   @Nullable Invocation invocation;
   @Nullable JobRun jobRun;
+
+  /** Whether {@link #iteration} handles an element that was drained from a queue. */
+  boolean iterationDrained;
+
   boolean forksSuppressed;
   int sleepCount;
   long sleptNanos;
@@ -51,6 +55,7 @@ public final class Activation implements AutoCloseable {
   void endIteration() {
     Iteration ending = iteration;
     iteration = null;
+    iterationDrained = false;
     if (ending != null && ending.trace != null) {
       ending.trace.end(Completion.REPLIED);
     } else if (ending != null) {

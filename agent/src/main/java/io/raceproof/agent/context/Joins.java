@@ -18,7 +18,7 @@ public final class Joins {
   public static void attachRelease(Object handle, Task task) {
     int workCount = task.scope.joins.countWork(handle);
     if (workCount <= JoinTable.MAX_WORK_PER_HANDLE && AgentRuntime.getBackend().isEnabled()) {
-      boolean fits = workCount < JoinTable.MAX_WORK_PER_HANDLE && task.canFork();
+      boolean fits = workCount < JoinTable.MAX_WORK_PER_HANDLE && task.canRelease();
       task.scope.joins.attachWork(handle, fits ? task.release() : Joinable.UNKNOWN);
     }
   }

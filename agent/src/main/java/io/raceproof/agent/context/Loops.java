@@ -28,6 +28,42 @@ public final class Loops {
     return top.getTask() != null;
   }
 
+  /**
+   * As {@link #beginSleep}, for a timed wait that a signal may end at once. Its timeout says nothing
+   * about how long a forked task lives, so only an implicit job pauses.
+   */
+  public static boolean beginTimedWait() {
+    Activation top = ThreadContext.getCurrent().top;
+    return top.iteration != null && top.iteration.job() != null
+        ? top.iteration.job().pause()
+        : top.getTask() != null;
+  }
+
+  /** Ends the iteration of the element that this thread drained last. */
+  public static void beginDrain() {
+    Activation top = ThreadContext.getCurrent().top;
+    if (top.iterationDrained) {
+      top.endIteration();
+    }
+  }
+
+  /**
+   * Whether a drained batch is all of a worker's next work. It is not if it adds to an element that
+   * the worker has just taken.
+   */
+  public static boolean isAwaitingBatch() {
+    Activation top = ThreadContext.getCurrent().top;
+    return isQueueWorker(top)
+        && !Tracer.isInsideEntry()
+        && (top.iteration == null || top.iteration.job() != null);
+  }
+
+  /** As {@link #receiveElement}, for a batch's only element. */
+  public static void receiveDrainedElement(@Nullable Task handedOver) {
+    receiveElement(handedOver);
+    ThreadContext.getCurrent().top.iterationDrained = handedOver != null;
+  }
+
   /** Ends the iteration of a worker that is about to block on an empty in-process queue. */
   public static void beginQueueWait() {
     Activation top = ThreadContext.getCurrent().top;

@@ -21,12 +21,19 @@ public final class Task implements Joinable {
   /** A task that resubmits itself leaves its trace at this depth below the entry. */
   private static final int MAX_FORK_DEPTH = 64;
 
+  /** Each release deepens a task's path. Past this depth below the entry, joiners are inexact. */
+  private static final int MAX_RELEASE_DEPTH = 64;
+
   /** A task with its clock, its reservation and the wrapper of its function. */
   private static final long TASK_BYTES = 384;
 
   final EntryScope scope;
   final TaskClock clock;
   private final @Nullable Reservation reservation;
+
+  /** The number of forks between the entry's task and this one. */
+  private final int forkDepth;
+
   private @Nullable ConsumedValues values;
   private @Nullable DeferredActions deferredActions;
   private boolean conditional;
@@ -41,6 +48,11 @@ public final class Task implements Joinable {
   private volatile @Nullable Object backendState;
 
   Task(EntryScope scope, TaskClock clock) {
+    this(scope, clock, 0);
+  }
+
+  private Task(EntryScope scope, TaskClock clock, int forkDepth) {
+    this.forkDepth = forkDepth;
     this.scope = scope;
     this.clock = clock;
     scope.memory.addTask();
@@ -91,7 +103,7 @@ public final class Task implements Joinable {
   public void releaseToEntry() {
     Task entryTask = scope.entryTask;
     if (entryTask != null && entryTask != this) {
-      (canFork() ? release() : Joinable.UNKNOWN).joinInto(entryTask);
+      (canRelease() ? release() : Joinable.UNKNOWN).joinInto(entryTask);
     }
   }
 
@@ -138,7 +150,7 @@ public final class Task implements Joinable {
   /** Takes a step that starts a concurrent task. Returns null past the memory budget. */
   @Nullable Task fork() {
     hasOperations = true;
-    Task forked = new Task(scope, clock.forkClock()).skipEntryStep();
+    Task forked = new Task(scope, clock.forkClock(), forkDepth + 1).skipEntryStep();
     if (forked.reservation == null) {
       forked.discard();
       return null;
@@ -207,7 +219,11 @@ public final class Task implements Joinable {
   }
 
   boolean canFork() {
-    return getPath().depth() - getEntryPath().depth() < MAX_FORK_DEPTH;
+    return forkDepth < MAX_FORK_DEPTH;
+  }
+
+  boolean canRelease() {
+    return getPath().depth() - getEntryPath().depth() < MAX_RELEASE_DEPTH;
   }
 
   /** Step 0 of a branch is reserved for an entry. */

@@ -78,7 +78,7 @@ class ConcurrencyIT {
         "one-way",
         "timer",
         "queue",
-        "queue-reference",
+        "queue-reference", "execute-after-signals", "delay-queue", "deque-ends", "transfer", "add-all", "drain", "take-then-drain",
         "get-timeout",
         "after-response"
       })
@@ -117,7 +117,7 @@ class ConcurrencyIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"scheduled-job", "timer-job", "loop-read"})
+  @ValueSource(strings = {"scheduled-job", "timer-job", "loop-read", "latch-loop", "semaphore-loop", "monitor-loop", "condition-loop"})
   void eachJobRunIsItsOwnTrace(String job) throws Exception {
     findMark("start-jobs", "after");
     List<Long> traceIds = findJobTraceIds(job);
