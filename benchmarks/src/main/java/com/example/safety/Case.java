@@ -28,6 +28,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             RedisCases.ALL,
             JdbcCases.ALL,
             SqlSessionCases.ALL,
+            SqlLimitCases.ALL,
             ObjectCases.ALL,
             ContentCases.ALL)
         .flatMap(List::stream)

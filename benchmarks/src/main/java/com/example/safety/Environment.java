@@ -54,9 +54,13 @@ public final class Environment {
     return new Jedis("127.0.0.1", redisPort, 120_000);
   }
 
+  String getJdbcUrl(String scheme) {
+    return jdbcUrls.get(scheme.equals("postgresql") ? 0 : 1);
+  }
+
   /** {@code scheme} may have a mode after the driver's name, as in {@code mysql:loadbalance}. */
   Connection connectDatabase(String scheme) throws SQLException {
-    String url = jdbcUrls.get(scheme.equals("postgresql") ? 0 : 1);
+    String url = getJdbcUrl(scheme);
     return DriverManager.getConnection(
         scheme.startsWith("mysql")
             ? url.replace("mariadb", scheme).replace("sslMode=disable", "sslMode=DISABLED")

@@ -1,6 +1,8 @@
 package com.example.safety;
 
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -30,6 +32,7 @@ final class ObjectCases {
       List.of(
           new Case("serialized-tasks", 1, ObjectCases::serializeTasks),
           new Case("unloaded-plugin", 1, ObjectCases::unloadPlugin),
+          new Case("generated-classes", 1, ObjectCases::generateClasses),
           new Case("element-methods", 1, ObjectCases::countElementCalls),
           new Case("pool-shutdown", 1, ObjectCases::shutDownPool),
           new Case("interrupted-thread", 1, ObjectCases::workWhileInterrupted),
@@ -95,6 +98,43 @@ final class ObjectCases {
               action.run();
               return null;
             });
+  }
+
+  /** Long names make few classes stand for many. */
+  private static Object generateClasses(Environment environment, int size) throws Exception {
+    int classCount = 800;
+    for (int index = 0; index < classCount; index++) {
+      new GeneratingLoader().defineEmptyClass("com/example/" + "G".repeat(60_000) + index);
+      if (index % 200 == 199) {
+        System.gc();
+        Thread.sleep(300);
+      }
+    }
+    environment.measureHeap();
+    return classCount;
+  }
+
+  private static final class GeneratingLoader extends ClassLoader {
+    void defineEmptyClass(String internalName) throws IOException {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      DataOutputStream output = new DataOutputStream(bytes);
+      output.writeInt(0xCAFEBABE);
+      output.writeInt(52); // Java 8
+      output.writeShort(5);
+      int constantIndex = 1;
+      for (String name : List.of(internalName, "java/lang/Object")) {
+        output.writeByte(1); // CONSTANT_Utf8
+        output.writeUTF(name);
+        output.writeByte(7); // CONSTANT_Class
+        output.writeShort(constantIndex);
+        constantIndex += 2;
+      }
+      // The flags, the class, its superclass, and no interface, field, method or attribute.
+      for (int field : new int[] {0, 2, 4, 0, 0, 0, 0}) {
+        output.writeShort(field);
+      }
+      defineClass(internalName.replace('/', '.'), bytes.toByteArray(), 0, bytes.size());
+    }
   }
 
   private static Object countElementCalls(Environment environment, int size) throws Exception {

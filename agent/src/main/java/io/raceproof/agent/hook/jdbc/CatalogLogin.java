@@ -7,6 +7,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class CatalogLogin implements Callable<Connection> {
   /** The class of SQLSTATEs for an invalid authorization. */
   private static final String AUTHORIZATION_STATE = "28";
+
+  /** With this option, a login would recreate a database that the service has dropped. */
+  private static final String CREATE_DATABASE = "createDatabaseIfNotExist";
+
+  private static final Pattern CREATION_OPTION =
+      Pattern.compile("(?i)([?&]" + CREATE_DATABASE + "=)[^&]*");
 
   private static final int MAX_CAUSE_DEPTH = 8;
 
@@ -31,8 +38,10 @@ final class CatalogLogin implements Callable<Connection> {
   /** The service has just connected with these arguments. */
   CatalogLogin(Driver driver, String url, @Nullable Properties properties) {
     this.driver = driver;
-    this.url = url;
+    this.url = CREATION_OPTION.matcher(url).replaceAll("$1false");
     this.properties = properties == null ? new Properties() : (Properties) properties.clone();
+    this.properties.replaceAll(
+        (name, value) -> CREATE_DATABASE.equalsIgnoreCase(name.toString()) ? "false" : value);
     hash = 31 * url.hashCode() + this.properties.hashCode();
     REFUSED_HASHES.remove(hash);
   }

@@ -82,8 +82,8 @@ final class DriverAdvice {
     }
     Callable<Connection> connector =
         AgentRuntime.getBackend().isReplay() ? null : new CatalogLogin(driver, text, properties);
-    InterceptionAdvice.addHandler(
-        connection, new ConnectionHandler(new Session(connection, url, connector)));
+    Session session = LoginTimeout.createSession(connection, connector == null ? 0 : LoginTimeout.findMillis(url, properties), () -> new Session(connection, url, connector));
+    InterceptionAdvice.addHandler(connection, new ConnectionHandler(session));
   }
 
   @Advice.After(

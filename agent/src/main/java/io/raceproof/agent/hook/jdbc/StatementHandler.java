@@ -2,15 +2,10 @@ package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.QueuedOperations;
-import io.raceproof.stores.sql.model.JdbcValues;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlTemplate;
-import io.raceproof.stores.sql.model.SqlValue;
-import java.lang.reflect.Array;
 import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +17,7 @@ final class StatementHandler implements CallHandler {
   private final @Nullable SqlTemplate template;
   private final Session session;
 
-  private final List<SqlValue> parameters = new ArrayList<>();
+  private final BoundParameters parameters = new BoundParameters();
   private @Nullable QueuedOperations<SqlStatement> batch;
 
   /** {@code template} is null unless the statement is prepared. */
@@ -50,6 +45,7 @@ final class StatementHandler implements CallHandler {
       case "close" -> {
         InterceptionAdvice.removeHandler(statement);
         clearBatch();
+        parameters.clearValues();
         yield call.invokeDriver();
       }
       case "setQueryTimeout" -> AgentRuntime.getBackend().isReplay() ? null : call.invokeDriver();
@@ -67,7 +63,7 @@ final class StatementHandler implements CallHandler {
         script.template().indexOf(';') < 0 ? List.of() : script.splitStatements();
     return !parts.isEmpty()
             && parts.size() <= Transaction.MAX_STATEMENT_COUNT
-            && parts.stream().allMatch(part -> Templates.getModel(part).kind().isWrite())
+            && Templates.listModels(parts).stream().allMatch(model -> model.kind().isWrite())
         ? parts
         : List.of(script);
   }
@@ -85,15 +81,10 @@ final class StatementHandler implements CallHandler {
     } else if (call.getName().equals("clearBatch")) {
       clearBatch();
     } else if (call.getName().equals("clearParameters")) {
-      parameters.clear();
+      parameters.clearValues();
     } else if (call.isDeclaredBy(PreparedStatement.class)
         && call.getArgument(0) instanceof Integer position) {
-      while (parameters.size() < position) {
-        parameters.add(SqlValue.UNKNOWN);
-      }
-      parameters.set(
-          position - 1,
-          call.getName().equals("setNull") ? SqlValue.NULL : convertParameter(call.getArgument(1)));
+      parameters.setValue(position - 1, call.getName().equals("setNull") ? null : call.getArgument(1));
     }
   }
 
@@ -104,22 +95,9 @@ final class StatementHandler implements CallHandler {
     }
   }
 
-  private static SqlValue convertParameter(@Nullable Object value) {
-    if (value != null
-        && value.getClass().isArray()
-        && Array.getLength(value) > ResultCapture.MAX_CHARACTER_COUNT) {
-      return SqlValue.UNKNOWN;
-    }
-    try {
-      return ResultCapture.limitSize(JdbcValues.convertParameter(value));
-    } catch (SQLException | RuntimeException unreadable) {
-      return SqlValue.UNKNOWN;
-    }
-  }
-
   private SqlStatement bindStatement(DriverCall call) {
     return template == null || call.getArgument(0) != null
         ? session.getTemplate(String.valueOf(call.getArgument(0))).bindParameters(List.of())
-        : template.bindParameters(parameters);
+        : template.bindParameters(parameters.getValues());
   }
 }

@@ -1,48 +1,31 @@
 package io.raceproof.agent.hook.jdbc;
 
+import static io.raceproof.agent.sql.SharedTemplates.MODELS;
+
 import io.raceproof.agent.context.Activation;
-import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.agent.memory.BoundedCache;
-import io.raceproof.protocol.concurrent.DaemonThreads;
+import io.raceproof.agent.sql.SharedTemplates;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlTemplate;
-import io.raceproof.stores.sql.model.StatementCache;
 import io.raceproof.stores.sql.model.StatementModel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Caches templates, and parses them on a background thread. Thread-safe. */
 final class Templates {
-  private static final int MAX_QUEUED_PARSE_COUNT = 256;
   private static final long BYTES_PER_SLOT = 80;
-
-  /** The character tables of JSqlParser's lexer. */
-  private static final long PARSER_BYTES = 5 << 20;
-
   private static final int MAX_CACHED_SQL_LENGTH = 4096;
-  private static final long PARSE_TIMEOUT_MILLIS = 200;
-  private static final long MODEL_CACHE_BYTES = 3 << 20;
+  private static final long PARSE_TIMEOUT_NANOS = 200_000_000;
   private static final StatementModel UNPARSED =
       StatementModel.ofKind(StatementModel.Kind.UNPARSED);
-  private static final StatementCache MODELS =
-      new StatementCache(
-          AgentRuntime.getBackend().isReplay() ? Runnable::run : createExecutor(),
-          MODEL_CACHE_BYTES);
-  private static final Map<SqlDialect, BoundedCache<String, SqlTemplate>> TEMPLATES =
-      new ConcurrentHashMap<>();
-
-  static {
-    AgentMemory.getBudget().addBytes(PARSER_BYTES + MODEL_CACHE_BYTES);
-  }
 
   private Templates() {}
 
@@ -53,7 +36,7 @@ final class Templates {
 
   static SqlTemplate getTemplate(String sql, SqlDialect dialect) {
     BoundedCache<String, SqlTemplate> templates =
-        TEMPLATES.computeIfAbsent(dialect, unused -> new BoundedCache<>());
+        SharedTemplates.getTemplates(dialect);
     SqlTemplate template = templates.get(sql);
     if (template == null) {
       template = SqlTemplate.of(sql, dialect);
@@ -67,9 +50,36 @@ final class Templates {
 
   /** Returns an UNPARSED model if the template is new and its parsing takes too long. */
   static StatementModel getModel(SqlStatement statement) {
+    return awaitModel(requestModel(statement.template()), PARSE_TIMEOUT_NANOS);
+  }
 
+  /** As {@link #getModel}, with one timeout for all {@code statements}. */
+  static List<StatementModel> listModels(List<SqlStatement> statements) {
+    if (statements.size() == 1) {
+      return List.of(getModel(statements.get(0)));
+    }
+    long deadlineNanos = System.nanoTime() + PARSE_TIMEOUT_NANOS;
+    Map<String, CompletableFuture<StatementModel>> requested = new HashMap<>();
+    List<StatementModel> models = new ArrayList<>(statements.size());
+    for (SqlStatement statement : statements) {
+      models.add(
+          awaitModel(
+              requested.computeIfAbsent(statement.template(), Templates::requestModel),
+              deadlineNanos - System.nanoTime()));
+    }
+    return models;
+  }
+
+  private static CompletableFuture<StatementModel> requestModel(String template) {
     try (Activation ignored = Tracer.suppress()) {
-      return MODELS.getModel(statement.template()).get(PARSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      return MODELS.getModel(template);
+    }
+  }
+
+  private static StatementModel awaitModel(
+      CompletableFuture<StatementModel> model, long timeoutNanos) {
+    try (Activation ignored = Tracer.suppress()) {
+      return model.get(timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return UNPARSED;
@@ -84,15 +94,5 @@ final class Templates {
         .getModel(statement.template())
         .exceptionally(failure -> UNPARSED)
         .getNow(UNPARSED);
-  }
-
-  private static Executor createExecutor() {
-    return new ThreadPoolExecutor(
-        0,
-        1,
-        1,
-        TimeUnit.MINUTES,
-        new LinkedBlockingQueue<>(MAX_QUEUED_PARSE_COUNT),
-        task -> DaemonThreads.createThread("raceproof-sql-parser", task));
   }
 }
