@@ -69,10 +69,10 @@ public final class TimedWaitCalls {
     return timeout > 0 && isLoopPause() ? runOutsideTrace(wait) : wait.run();
   }
 
-  /** Notes a wait, and returns whether the thread waits between two passes of a loop. */
+  /** Notes a wait, and returns whether a replay must run it outside any trace. */
   private static boolean isLoopPause() {
     try {
-      return !Loops.beginTimedWait() && Tracer.getCurrentTask() != null;
+      return !Loops.beginTimedWait() && AgentRuntime.getBackend().isReplay();
     } catch (RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure(LIBRARY, failure);
       return false;
@@ -81,7 +81,10 @@ public final class TimedWaitCalls {
 
   private static <T> T runOutsideTrace(Wait<T> wait) throws InterruptedException {
     try (Activation ignored = Tracer.activateWorker(null)) {
+      TimedWaits.setLoopWaiting(true);
       return wait.run();
+    } finally {
+      TimedWaits.setLoopWaiting(false);
     }
   }
 }

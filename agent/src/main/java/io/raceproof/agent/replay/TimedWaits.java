@@ -16,11 +16,27 @@ public final class TimedWaits {
 
   private static final ThreadLocal<long[]> CLOCK = ThreadLocal.withInitial(() -> new long[1]);
 
+  /** A shorter wait of a loop ends soon enough in real time. */
+  private static final long MIN_LOOP_WAIT_NANOS = 50_000_000;
+
+  private static final ThreadLocal<LoopState> LOOP = ThreadLocal.withInitial(LoopState::new);
+
+  /** One thread's waits outside any trace. */
+  private static final class LoopState {
+    boolean waiting;
+    long skippedNanos;
+  }
+
   private TimedWaits() {}
+
+  /** Brackets the application's own timed wait outside any trace, which may be a loop's pause. */
+  public static void setLoopWaiting(boolean waiting) {
+    LOOP.get().waiting = waiting;
+  }
 
   /** Replaces {@link System#nanoTime}. */
   public static long nanoTime() {
-    return Tracer.getCurrentTask() == null ? System.nanoTime() : advanceClock(TICK_NANOS);
+    return Tracer.getCurrentTask() == null ? System.nanoTime() + LOOP.get().skippedNanos : advanceClock(TICK_NANOS);
   }
 
   /** Replaces {@link System#currentTimeMillis} where only the difference of two readings counts. */
@@ -36,7 +52,11 @@ public final class TimedWaits {
   /** Replaces {@link LockSupport#parkNanos(Object, long)}. */
   public static void parkNanos(Object blocker, long nanos) {
     Task task = Tracer.getCurrentTask();
-    if (task == null || nanos <= 0) {
+    if (task == null && isLoopWait(nanos)) {
+      if (ReplayBackend.getInstalled().getTime().parkAsSleep(blocker, nanos)) {
+        LOOP.get().skippedNanos += nanos;
+      }
+    } else if (task == null || nanos <= 0) {
       LockSupport.parkNanos(blocker, nanos);
     } else if (ReplayBackend.getInstalled().getTime().parkWithTimeout(task, nanos)) {
       advanceClock(nanos);
@@ -63,7 +83,9 @@ public final class TimedWaits {
   @SuppressWarnings("WaitNotInLoop")
   public static void wait(Object monitor, long millis) throws InterruptedException {
     Task task = Tracer.getCurrentTask();
-    if (task == null || millis <= 0) {
+    if (task == null && isLoopWait(TimeUnit.MILLISECONDS.toNanos(millis))) {
+      ReplayBackend.getInstalled().getTime().waitAsSleep(monitor, millis);
+    } else if (task == null || millis <= 0) {
       monitor.wait(millis);
     } else {
       waitWithTimeout(task, monitor, millis);
@@ -92,6 +114,14 @@ public final class TimedWaits {
     return ReplayBackend.getInstalled()
         .getTime()
         .waitWithTimeout(task, monitor, TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  /** The timer's own request to the host may wait too, so only the first park is the loop's. */
+  private static boolean isLoopWait(long nanos) {
+    LoopState state = LOOP.get();
+    boolean waiting = state.waiting;
+    state.waiting = false;
+    return waiting && nanos >= MIN_LOOP_WAIT_NANOS;
   }
 
   private static long advanceClock(long nanos) {

@@ -12,6 +12,7 @@ import io.raceproof.protocol.gate.TaskValues;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,26 @@ final class VirtualTime {
         new VirtualTimer(task, TimerKind.TIMEOUT, nanos, waiter -> notifyMonitor(monitor))) {
       monitor.wait();
       return timer.expired;
+    }
+  }
+
+  /**
+   * Parks in real time, as a loop's sleep that the host may end earlier. Returns whether it did.
+   */
+  boolean parkAsSleep(Object blocker, long nanos) {
+    try (VirtualTimer timer = new VirtualTimer(null, TimerKind.SLEEP, nanos, LockSupport::unpark)) {
+      LockSupport.parkNanos(blocker, nanos);
+      return timer.expired;
+    }
+  }
+
+  /** As {@link #parkAsSleep}, on a {@code monitor} that the caller holds. */
+  @SuppressWarnings("WaitNotInLoop")
+  void waitAsSleep(Object monitor, long millis) throws InterruptedException {
+    long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    try (VirtualTimer ignored =
+        new VirtualTimer(null, TimerKind.SLEEP, nanos, waiter -> notifyMonitor(monitor))) {
+      monitor.wait(millis);
     }
   }
 

@@ -24,6 +24,12 @@ final class JobPeriods {
     return Optional.ofNullable(periods.get(new JobId(service, jobName)));
   }
 
+  /** Whether the job that the thread of {@code wait} entered last is {@code jobName}. */
+  boolean isThreadOfJob(Wait wait, String jobName) {
+    Iteration current = getIterations(wait).get(wait.getThreadId());
+    return current != null && current.jobName.equals(jobName);
+  }
+
   void observeArrival(Wait wait) {
     Iteration current = getIterations(wait).get(wait.getThreadId());
     boolean repeats = current != null && wait.isStartOf(current.jobName);

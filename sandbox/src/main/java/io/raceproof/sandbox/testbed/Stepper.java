@@ -138,7 +138,7 @@ final class Stepper {
               isOwn.and(wait -> wait.isTimer() && wait.getTimer().jobName().equals(job.name)));
       releaseWaits(
           timers.isEmpty()
-              ? isOwn.and(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL))
+              ? isOwn.and(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) || isLoopWait(wait, job))
               : timers.get(0)::equals);
     }
     List<Wait> entries = waits.listWaits(isEntry);
@@ -236,6 +236,13 @@ final class Stepper {
       process.requireWorkingHooks();
       process.requireAlive();
     }
+  }
+
+  /** Whether {@code job} is a loop that pauses in a timed wait, such as on a latch that stops it. */
+  private boolean isLoopWait(Wait wait, JobRun job) {
+    return wait.getKind() == Wait.Kind.TIMEOUT
+        && !currentRun.get().containsTrace(wait.getTraceId())
+        && waits.isThreadOfJob(wait, job.name);
   }
 
   private boolean isLoopSleep(Wait wait, Duration maxDuration) {

@@ -41,6 +41,10 @@ final class WaitTable {
     return consumerThreadIds.getOrDefault(wait.process(), Set.of()).contains(wait.getThreadId());
   }
 
+  synchronized boolean isThreadOfJob(Wait wait, String jobName) {
+    return jobPeriods.isThreadOfJob(wait, jobName);
+  }
+
   synchronized Optional<Duration> findJobPeriod(Event jobEntry) {
     return jobPeriods.findPeriod(jobEntry.origin().service(), jobEntry.operation().target());
   }
