@@ -22,6 +22,7 @@ import java.util.TimerTask;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
@@ -70,6 +71,8 @@ public final class SampleService {
       new CronJobs().scheduleJobs();
     }
     new Thread(new HourlyLoop()).start();
+    new Thread(this::runLatchLoop).start();
+    new Thread(this::runMonitorLoop).start();
     new Thread(this::pollQueue).start();
     HttpServer server = HttpServer.create(new InetSocketAddress(PORT), 0);
     server.setExecutor(Executors.newCachedThreadPool());
@@ -143,6 +146,31 @@ public final class SampleService {
       } else {
         work.run();
       }
+    }
+  }
+
+  private void runLatchLoop() {
+    CountDownLatch stop = new CountDownLatch(1);
+    try {
+      while (!stop.await(1, HOURS)) {
+        callDependency("hourly-job").join();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runMonitorLoop() {
+    Object monitor = new Object();
+    try {
+      while (true) {
+        synchronized (monitor) {
+          monitor.wait(HOURS.toMillis(1));
+        }
+        callDependency("hourly-job").join();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -141,6 +141,20 @@ class LocalTestbedIT {
   }
 
   @Test
+  void loopThatPausesInATimedWaitRunsWhenInjected() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    long traceId = 0;
+
+    for (String loop : List.of("Latch", "Latch", "Monitor", "Monitor")) {
+      fixture.injectJob(FIRST, ++traceId, SampleService.class.getName() + ".run" + loop + "Loop");
+      assertThat(fixture.getOnlyGate(Gate.Call.class).event().position().traceId())
+          .isEqualTo(traceId);
+      fixture.answerCall("done");
+      fixture.beginNextRun();
+    }
+  }
+
+  @Test
   void jobRunsOnlyWhenInjected() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
 
