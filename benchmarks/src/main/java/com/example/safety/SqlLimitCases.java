@@ -143,7 +143,9 @@ final class SqlLimitCases {
       Thread.sleep(2000);
       return queryNumber(
           connection,
-          "SELECT COUNT(*) FROM information_schema.schemata WHERE schema_name = '" + database + "'");
+          "SELECT COUNT(*) FROM information_schema.schemata WHERE schema_name = '"
+              + database
+              + "'");
     }
   }
 

@@ -107,8 +107,7 @@ public final class CallPathWeaver implements ClassFileTransformer, SiteCapture.S
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    String className =
-        internalName == null ? null : internalName.replace('/', '.');
+    String className = internalName == null ? null : internalName.replace('/', '.');
     if (loader == null || className == null || !CodeOwner.isStableApplicationClass(className)) {
       return null;
     }

@@ -29,8 +29,8 @@ public final class Loops {
   }
 
   /**
-   * As {@link #beginSleep}, for a timed wait that a signal may end at once. Its timeout says nothing
-   * about how long a forked task lives, so only an implicit job pauses.
+   * As {@link #beginSleep}, for a timed wait that a signal may end at once. Its timeout says
+   * nothing about how long a forked task lives, so only an implicit job pauses.
    */
   public static boolean beginTimedWait() {
     Activation top = ThreadContext.getCurrent().top;

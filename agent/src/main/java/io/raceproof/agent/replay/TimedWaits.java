@@ -36,7 +36,9 @@ public final class TimedWaits {
 
   /** Replaces {@link System#nanoTime}. */
   public static long nanoTime() {
-    return Tracer.getCurrentTask() == null ? System.nanoTime() + LOOP.get().skippedNanos : advanceClock(TICK_NANOS);
+    return Tracer.getCurrentTask() == null
+        ? System.nanoTime() + LOOP.get().skippedNanos
+        : advanceClock(TICK_NANOS);
   }
 
   /** Replaces {@link System#currentTimeMillis} where only the difference of two readings counts. */

@@ -78,7 +78,14 @@ class ConcurrencyIT {
         "one-way",
         "timer",
         "queue",
-        "queue-reference", "execute-after-signals", "delay-queue", "deque-ends", "transfer", "add-all", "drain", "take-then-drain",
+        "queue-reference",
+        "execute-after-signals",
+        "delay-queue",
+        "deque-ends",
+        "transfer",
+        "add-all",
+        "drain",
+        "take-then-drain",
         "get-timeout",
         "after-response"
       })
@@ -117,7 +124,16 @@ class ConcurrencyIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"scheduled-job", "timer-job", "loop-read", "latch-loop", "semaphore-loop", "monitor-loop", "condition-loop"})
+  @ValueSource(
+      strings = {
+        "scheduled-job",
+        "timer-job",
+        "loop-read",
+        "latch-loop",
+        "semaphore-loop",
+        "monitor-loop",
+        "condition-loop"
+      })
   void eachJobRunIsItsOwnTrace(String job) throws Exception {
     findMark("start-jobs", "after");
     List<Long> traceIds = findJobTraceIds(job);

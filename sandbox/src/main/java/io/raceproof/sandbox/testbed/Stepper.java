@@ -238,7 +238,9 @@ final class Stepper {
     }
   }
 
-  /** Whether {@code job} is a loop that pauses in a timed wait, such as on a latch that stops it. */
+  /**
+   * Whether {@code job} is a loop that pauses in a timed wait, such as on a latch that stops it.
+   */
   private boolean isLoopWait(Wait wait, JobRun job) {
     return wait.getKind() == Wait.Kind.TIMEOUT
         && !currentRun.get().containsTrace(wait.getTraceId())

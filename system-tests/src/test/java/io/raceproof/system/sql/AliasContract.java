@@ -17,8 +17,8 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,20 +36,25 @@ abstract class AliasContract extends ConstraintContract {
     assumeFalse(product.equals("postgresql"));
     String address = productionUrl.substring(productionUrl.indexOf("//")).split("\\?", 2)[0];
 
-    assertThat(JdbcRecorder.probeIdentity("jdbc:mysql:" + address)).isEqualTo(JdbcRecorder.probeIdentity("jdbc:mariadb:" + address + "?sslMode=disable"));
+    assertThat(JdbcRecorder.probeIdentity("jdbc:mysql:" + address))
+        .isEqualTo(JdbcRecorder.probeIdentity("jdbc:mariadb:" + address + "?sslMode=disable"));
   }
 
   @Test
   void connectionIsRecordedAlthoughItsFirstHostHasNoAddress() throws Exception {
     // A malformed IPv6 literal fails to resolve without a DNS query.
-    try (Connection connection = JdbcRecorder.openConnection(productionUrl, productionUrl.replace("//", "//[::1::1]:1,"))) {
-      assertThat(recordRequest(connection, UPDATE)).flatMap(SqlFixture::describeAccesses).containsExactly("WRITE stock:id=7");
+    try (Connection connection =
+        JdbcRecorder.openConnection(productionUrl, productionUrl.replace("//", "//[::1::1]:1,"))) {
+      assertThat(recordRequest(connection, UPDATE))
+          .flatMap(SqlFixture::describeAccesses)
+          .containsExactly("WRITE stock:id=7");
     }
   }
 
   @Test
   void rowsAreRecordedThroughAUrlWithSeveralHosts() throws Exception {
-    try (Connection connection = JdbcRecorder.openConnection(productionUrl.replaceFirst("//([^/]+)", "//$1,$1"))) {
+    try (Connection connection =
+        JdbcRecorder.openConnection(productionUrl.replaceFirst("//([^/]+)", "//$1,$1"))) {
       Event query = recordRequest(connection, "SELECT quantity FROM stock WHERE id = 7").get(0);
 
       assertThat(SqlResult.decodeAll(query.operation().response())).hasToString("[(quantity=4)]");
@@ -61,8 +66,14 @@ abstract class AliasContract extends ConstraintContract {
     assumeTrue(product.equals("mysql"));
     String serverUrl = productionUrl.replace("/shop", "/");
     try (Connection qualifying = JdbcRecorder.openConnection(serverUrl);
-        Connection configured = JdbcRecorder.openConnection(serverUrl + (serverUrl.contains("?") ? "&" : "?") + "dbname=shop")) {
-      assertThat(List.of(recordRequest(qualifying, UPDATE.replace("stock", "shop.stock")), recordRequest(configured, UPDATE), recordRequest(qualifying, "USE shop", UPDATE)))
+        Connection configured =
+            JdbcRecorder.openConnection(
+                serverUrl + (serverUrl.contains("?") ? "&" : "?") + "dbname=shop")) {
+      assertThat(
+              List.of(
+                  recordRequest(qualifying, UPDATE.replace("stock", "shop.stock")),
+                  recordRequest(configured, UPDATE),
+                  recordRequest(qualifying, "USE shop", UPDATE)))
           .map(events -> events.get(events.size() - 1).accesses().get(0).resource().store())
           .map(store -> SqlIdentity.valueOf(store).database())
           .containsOnly("shop");
@@ -73,21 +84,38 @@ abstract class AliasContract extends ConstraintContract {
   void qualifiedTableIsSeededForAConnectionToAnotherDatabase() throws IOException {
     assumeFalse(product.equals("postgresql"));
     String query = "SELECT quantity FROM shop.stock WHERE id = 7";
-    List<Event> recorded = recordRequest(production, query).stream().map(event -> event.withOperation(event.operation().withTarget(identity.withDatabase("").toString()))).toList();
+    List<Event> recorded =
+        recordRequest(production, query).stream()
+            .map(
+                event ->
+                    event.withOperation(
+                        event.operation().withTarget(identity.withDatabase("").toString())))
+            .toList();
     deriveSeed(recorded);
 
-    assertThat(recordRequest(sandbox, query).get(0).operation().response()).isEqualTo(recorded.get(0).operation().response());
+    assertThat(recordRequest(sandbox, query).get(0).operation().response())
+        .isEqualTo(recorded.get(0).operation().response());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SET autocommit = 0/%s/SET autocommit = 1", "BEGIN/%s/BEGIN/ROLLBACK", "BEGIN/%s/TRUNCATE TABLE notes", "SET autocommit = OFF/%s/COMMIT/SET @@autocommit = ON"})
+  @ValueSource(
+      strings = {
+        "SET autocommit = 0/%s/SET autocommit = 1",
+        "BEGIN/%s/BEGIN/ROLLBACK",
+        "BEGIN/%s/TRUNCATE TABLE notes",
+        "SET autocommit = OFF/%s/COMMIT/SET @@autocommit = ON"
+      })
   void implicitCommitSettlesTheWrites(String script) throws Exception {
     assumeFalse(product.equals("postgresql"));
     assertCommitsOnce(script);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"BEGIN/%s/SELECT 1; COMMIT", "BEGIN/%s/COMMIT AND CHAIN/DELETE FROM notes WHERE customer_id = 5/ROLLBACK"})
+  @ValueSource(
+      strings = {
+        "BEGIN/%s/SELECT 1; COMMIT",
+        "BEGIN/%s/COMMIT AND CHAIN/DELETE FROM notes WHERE customer_id = 5/ROLLBACK"
+      })
   void commitInAnotherFormSettlesTheWrites(String script) throws Exception {
     assertCommitsOnce(script);
   }
@@ -98,22 +126,30 @@ abstract class AliasContract extends ConstraintContract {
 
       assertThat(events.get(0).accesses()).isEmpty();
       assertThat(events).flatMap(SqlFixture::describeAccesses).containsOnlyOnce("WRITE stock:id=7");
-      assertThat(recordRequest(connection, UPDATE)).flatMap(SqlFixture::describeAccesses).containsExactly("WRITE stock:id=7");
+      assertThat(recordRequest(connection, UPDATE))
+          .flatMap(SqlFixture::describeAccesses)
+          .containsExactly("WRITE stock:id=7");
     }
   }
 
   @Test
   void deadlockEndsAnExplicitTransaction() throws Exception {
     assumeFalse(product.equals("postgresql"));
-    execute(production, "CREATE FUNCTION fail() RETURNS INT DETERMINISTIC BEGIN SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213; RETURN 1; END");
+    execute(
+        production,
+        "CREATE FUNCTION fail() RETURNS INT DETERMINISTIC BEGIN SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213; RETURN 1; END");
     try (Connection connection = JdbcRecorder.openConnection(productionUrl)) {
       recorder.recordCommands(
           () -> {
             execute(connection, "START TRANSACTION");
-            assertThatThrownBy(() -> execute(connection, "UPDATE stock SET quantity = fail() WHERE id = 7")).isInstanceOf(SQLTransactionRollbackException.class);
+            assertThatThrownBy(
+                    () -> execute(connection, "UPDATE stock SET quantity = fail() WHERE id = 7"))
+                .isInstanceOf(SQLTransactionRollbackException.class);
           });
 
-      assertThat(recordRequest(connection, UPDATE)).flatMap(SqlFixture::describeAccesses).containsExactly("WRITE stock:id=7");
+      assertThat(recordRequest(connection, UPDATE))
+          .flatMap(SqlFixture::describeAccesses)
+          .containsExactly("WRITE stock:id=7");
     } finally {
       execute(production, "DROP FUNCTION fail");
     }
@@ -125,7 +161,9 @@ abstract class AliasContract extends ConstraintContract {
     try {
       JdbcRecorder.readCatalog(productionUrl);
 
-      assertThat(recordRequest(production, UPDATE.replace("stock", "stock_view"))).flatMap(SqlFixture::describeAccesses).contains("WRITE stock:id=7");
+      assertThat(recordRequest(production, UPDATE.replace("stock", "stock_view")))
+          .flatMap(SqlFixture::describeAccesses)
+          .contains("WRITE stock:id=7");
       assertThat(recorder.getUnwatched()).containsExactly("rows behind view stock_view");
     } finally {
       execute(production, "DROP VIEW stock_view");
@@ -134,7 +172,9 @@ abstract class AliasContract extends ConstraintContract {
 
   @Test
   void cascadeIsCounted() throws Exception {
-    execute(production, "CREATE TABLE bins (sku VARCHAR(8), FOREIGN KEY (sku) REFERENCES stock (sku) ON DELETE CASCADE)");
+    execute(
+        production,
+        "CREATE TABLE bins (sku VARCHAR(8), FOREIGN KEY (sku) REFERENCES stock (sku) ON DELETE CASCADE)");
     try {
       JdbcRecorder.readCatalog(productionUrl);
       recordRequest(production, "DELETE FROM stock WHERE id = 7");
@@ -148,9 +188,14 @@ abstract class AliasContract extends ConstraintContract {
 
   @Test
   void truncatedResultIsCounted() {
-    recordRequest(production, "WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 300) SELECT n, sku FROM s, stock");
+    recordRequest(
+        production,
+        "WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 300) SELECT n, sku FROM s, stock");
 
-    assertThat(recorder.getUnwatched()).singleElement().asString().startsWith("row beyond a result's first 500");
+    assertThat(recorder.getUnwatched())
+        .singleElement()
+        .asString()
+        .startsWith("row beyond a result's first 500");
   }
 
   @Test
@@ -166,17 +211,24 @@ abstract class AliasContract extends ConstraintContract {
     assumeTrue(product.equals("postgresql"));
     String id = "3f2a9c1e-7b4d-4e8a-9abc-def000000001";
     for (Connection connection : List.of(production, sandbox)) {
-      execute(connection, "CREATE TABLE cards (id UUID PRIMARY KEY, n INT) PARTITION BY HASH (id)", "CREATE TABLE cards_0 PARTITION OF cards FOR VALUES WITH (MODULUS 1, REMAINDER 0)");
+      execute(
+          connection,
+          "CREATE TABLE cards (id UUID PRIMARY KEY, n INT) PARTITION BY HASH (id)",
+          "CREATE TABLE cards_0 PARTITION OF cards FOR VALUES WITH (MODULUS 1, REMAINDER 0)");
     }
     try {
       execute(production, "INSERT INTO cards VALUES ('" + id + "', 5)");
       JdbcRecorder.readCatalog(productionUrl);
-      String[] statements = {"SELECT n FROM cards WHERE id = '" + id + "'", "UPDATE cards_0 SET n = 6 WHERE id = '" + id.toUpperCase(Locale.ROOT) + "'"};
+      String[] statements = {
+        "SELECT n FROM cards WHERE id = '" + id + "'",
+        "UPDATE cards_0 SET n = 6 WHERE id = '" + id.toUpperCase(Locale.ROOT) + "'"
+      };
       List<Event> recorded = recordRequest(production, statements);
       Seed seed = deriveSeed(recorded);
 
       assertThat(describeAccesses(recorded.get(1))).contains("WRITE cards:id=" + id);
-      assertThat(describeAccesses(seed.resolveAccesses(recordRequest(sandbox, statements)).get(1))).containsExactly("WRITE cards:id=" + id + " n");
+      assertThat(describeAccesses(seed.resolveAccesses(recordRequest(sandbox, statements)).get(1)))
+          .containsExactly("WRITE cards:id=" + id + " n");
     } finally {
       execute(production, "DROP TABLE cards");
       execute(sandbox, "DROP TABLE cards");
@@ -184,12 +236,18 @@ abstract class AliasContract extends ConstraintContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE stock SET quantity = quantity + 1 WHERE id IN (7, 8)", "UPDATE stock SET quantity = quantity + 1 WHERE id IN (6, 7, 8)", "SELECT quantity FROM stock WHERE id IN (7, 8) ORDER BY quantity"})
+  @ValueSource(
+      strings = {
+        "UPDATE stock SET quantity = quantity + 1 WHERE id IN (7, 8)",
+        "UPDATE stock SET quantity = quantity + 1 WHERE id IN (6, 7, 8)",
+        "SELECT quantity FROM stock WHERE id IN (7, 8) ORDER BY quantity"
+      })
   void keyListSeedsDistinctRows(String statement) throws IOException {
     List<Event> recorded = recordRequest(production, statement);
     deriveSeed(recorded);
 
-    assertThat(recordRequest(sandbox, statement).get(0).operation().response()).isEqualTo(recorded.get(0).operation().response());
+    assertThat(recordRequest(sandbox, statement).get(0).operation().response())
+        .isEqualTo(recorded.get(0).operation().response());
   }
 
   @Test
@@ -199,11 +257,18 @@ abstract class AliasContract extends ConstraintContract {
     List<Event> recorded = recordRequest(production, statement);
     assertThat(recorded).hasSize(1);
 
-    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, statement))).map(UnknownRead::reason).singleElement().asString().contains("are unknown");
+    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, statement)))
+        .map(UnknownRead::reason)
+        .singleElement()
+        .asString()
+        .contains("are unknown");
   }
 
   @Test
   void qualifiedKeyOfASandboxHasTheRecordedPattern() {
-    assertThat(new SqlDriver().getPattern(new Resource(identity.toString(), "billing.wallet:id=1.5", ""))).isEqualTo("wallet");
+    assertThat(
+            new SqlDriver()
+                .getPattern(new Resource(identity.toString(), "billing.wallet:id=1.5", "")))
+        .isEqualTo("wallet");
   }
 }

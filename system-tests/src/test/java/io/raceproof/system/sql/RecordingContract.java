@@ -226,7 +226,8 @@ abstract class RecordingContract extends SqlFixture {
               }
             });
     assertThat(describeAccesses(commands.get(0)))
-        .containsExactly("APPEND orders:customer_id=5", "APPEND orders:id=" + key, "APPEND orders:*");
+        .containsExactly(
+            "APPEND orders:customer_id=5", "APPEND orders:id=" + key, "APPEND orders:*");
   }
 
   @Test

@@ -51,7 +51,7 @@ final class ConstraintMonitor {
   private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
   private volatile SchemaNames names = SchemaNames.UNKNOWN;
   private volatile TableLinks links = TableLinks.NONE;
-private volatile long backoffMillis;
+  private volatile long backoffMillis;
   private volatile boolean used;
   private int idleIntervalCount;
   private volatile long nextCheckMillis;
@@ -150,12 +150,12 @@ private volatile long backoffMillis;
   }
 
   /** Returns the links of the latest read, without waiting for one. */
-static TableLinks getLinks(SqlIdentity identity, String schemaName) {
-ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
-return monitor == null ? TableLinks.NONE : monitor.links;
-}
+  static TableLinks getLinks(SqlIdentity identity, String schemaName) {
+    ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
+    return monitor == null ? TableLinks.NONE : monitor.links;
+  }
 
-/** Schedules a read ahead of the next periodic one. Each delays the next by more. */
+  /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
   void requestRefresh() {
     if (refreshRequested.compareAndSet(false, true)) {
       var unused = EXECUTOR.schedule(this::refreshOnRequest, backoffMillis, TimeUnit.MILLISECONDS);
@@ -191,7 +191,7 @@ return monitor == null ? TableLinks.NONE : monitor.links;
       connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
       SqlEndpoint.of(schema.identity).refreshTarget(connection);
       names = readNames(connection);
-links = readLinks(connection);
+      links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
     } catch (Exception | Error failure) {
       constraints = SchemaConstraints.UNKNOWN;
@@ -226,17 +226,21 @@ links = readLinks(connection);
   }
 
   private TableLinks readLinks(Connection connection) {
-try {
-return TableLinks.readLinks(connection, schema.identity.dialect(), schema.resolveName());
-} catch (SQLException refusal) {
-SqlCommand.countUnwatched("views and partitions of database " + schema.identity.database() + ": SQLSTATE " + refusal.getSQLState());
-return links;
-}
-}
+    try {
+      return TableLinks.readLinks(connection, schema.identity.dialect(), schema.resolveName());
+    } catch (SQLException refusal) {
+      SqlCommand.countUnwatched(
+          "views and partitions of database "
+              + schema.identity.database()
+              + ": SQLSTATE "
+              + refusal.getSQLState());
+      return links;
+    }
+  }
 
-private record Schema(SqlIdentity identity, String name) {
-String resolveName() {
-return name.isEmpty() ? identity.database() : name;
-}
-}
+  private record Schema(SqlIdentity identity, String name) {
+    String resolveName() {
+      return name.isEmpty() ? identity.database() : name;
+    }
+  }
 }

@@ -6,7 +6,10 @@ import io.raceproof.agent.weave.Advice;
 final class CopyAdvice {
   private CopyAdvice() {}
 
-  @Advice.Before(type = "org.postgresql.core.v3.QueryExecutorImpl", method = "startCopy", optional = true)
+  @Advice.Before(
+      type = "org.postgresql.core.v3.QueryExecutorImpl",
+      method = "startCopy",
+      optional = true)
   static void countCopy() {
     SqlCommand.countUnwatched("COPY through CopyManager");
   }

@@ -82,7 +82,11 @@ final class DriverAdvice {
     }
     Callable<Connection> connector =
         AgentRuntime.getBackend().isReplay() ? null : new CatalogLogin(driver, text, properties);
-    Session session = LoginTimeout.createSession(connection, connector == null ? 0 : LoginTimeout.findMillis(url, properties), () -> new Session(connection, url, connector));
+    Session session =
+        LoginTimeout.createSession(
+            connection,
+            connector == null ? 0 : LoginTimeout.findMillis(url, properties),
+            () -> new Session(connection, url, connector));
     InterceptionAdvice.addHandler(connection, new ConnectionHandler(session));
   }
 

@@ -61,10 +61,10 @@ final class DriverCall {
   }
 
   /** Calls the driver unless it has already returned, and throws what it throws. */
-@Nullable Object invokeDriver() throws Throwable {
-if (returned) {
-return result;
-}
+  @Nullable Object invokeDriver() throws Throwable {
+    if (returned) {
+      return result;
+    }
     try {
       result = method.invoke(target, arguments);
       returned = true;

@@ -1,8 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.lang.reflect.Proxy;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -25,9 +25,10 @@ final class DriverInternals {
    */
   static boolean rewindRows(ResultSet rows) throws ReflectiveOperationException, SQLException {
     // With several hosts in its URL, MySQL's driver returns a proxy.
-ResultSet target = Proxy.isProxyClass(rows.getClass()) ? rows.unwrap(ResultSet.class) : rows;
-Optional<Rewinder> rewinder = REWINDERS.computeIfAbsent(target.getClass(), DriverInternals::findRewinder);
-return rewinder.isPresent() && rewinder.get().rewindRows(target);
+    ResultSet target = Proxy.isProxyClass(rows.getClass()) ? rows.unwrap(ResultSet.class) : rows;
+    Optional<Rewinder> rewinder =
+        REWINDERS.computeIfAbsent(target.getClass(), DriverInternals::findRewinder);
+    return rewinder.isPresent() && rewinder.get().rewindRows(target);
   }
 
   /** Whether PostgreSQL will answer a commit by rolling back, which its driver does not report. */

@@ -34,8 +34,10 @@ final class IdentityProbe {
       SHOW GLOBAL VARIABLES WHERE Variable_name IN ('server_uuid', 'server_id', 'hostname', 'port', 'log_bin',
         'read_only', 'innodb_read_only', 'gtid_executed', 'gtid_slave_pos', 'wsrep_on', 'group_replication_single_primary_mode')
       """;
+
   /** The difference is a DOUBLE, whose text depends on the driver. */
-  private static final String MARIADB_START_QUERY = "SELECT CAST(unix_timestamp() - variable_value AS SIGNED) AS started FROM information_schema.global_status WHERE variable_name = 'UPTIME'";
+  private static final String MARIADB_START_QUERY =
+      "SELECT CAST(unix_timestamp() - variable_value AS SIGNED) AS started FROM information_schema.global_status WHERE variable_name = 'UPTIME'";
 
   /** These spread one database over nodes with ids of their own. */
   private static final Pattern DISTRIBUTED_PRODUCT = Pattern.compile("(?i)tidb|vitess|oceanbase");

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.stores.sql.model.SqlDialect;
@@ -9,6 +8,7 @@ import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.regex.Matcher;
@@ -28,9 +28,10 @@ record JdbcUrl(String product, String host, int port, String database, String qu
           "jdbc:(?<product>postgresql|mariadb|mysql)(?::\\w+)?://(?:[^/?]*@)?(?<host>\\[[^]]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?(?:,[^/?]*)?(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
 
   /** An option that overrides the database in the URL's path. */
-private static final Pattern DATABASE_OPTION = Pattern.compile("(?i)(?:^|&)(?:pg)?dbname=([^&]+)");
+  private static final Pattern DATABASE_OPTION =
+      Pattern.compile("(?i)(?:^|&)(?:pg)?dbname=([^&]+)");
 
-/** Credentials, TLS, server selection and real-time timeouts. */
+  /** Credentials, TLS, server selection and real-time timeouts. */
   private static final Pattern PRODUCTION_OPTION =
       Pattern.compile(
           "(?i)(user|password\\d?|\\w*ssl\\w*|\\w*(key|trust)store\\w*|\\w*timeout|credentialType|authenticationPlugin\\w*|socketFactory\\w*|targetServerType|channelBinding)(=.*)?");
@@ -41,14 +42,17 @@ private static final Pattern DATABASE_OPTION = Pattern.compile("(?i)(?:^|&)(?:pg
       return null;
     }
     String product = url.group("product");
-String query = requireNonNullElse(url.group("query"), "");
-Matcher option = DATABASE_OPTION.matcher(query);
+    String query = requireNonNullElse(url.group("query"), "");
+    Matcher option = DATABASE_OPTION.matcher(query);
     return new JdbcUrl(
         product,
         url.group("host").isEmpty() ? "localhost" : url.group("host"),
         Integer.parseInt(
             requireNonNullElse(url.group("port"), product.equals("postgresql") ? "5432" : "3306")),
-        URLDecoder.decode(option.find() ? option.group(1) : requireNonNullElse(url.group("database"), ""), StandardCharsets.UTF_8), query);
+        URLDecoder.decode(
+            option.find() ? option.group(1) : requireNonNullElse(url.group("database"), ""),
+            StandardCharsets.UTF_8),
+        query);
   }
 
   static boolean appliesInSandbox(String option) {
@@ -56,19 +60,19 @@ Matcher option = DATABASE_OPTION.matcher(query);
   }
 
   /**
- * A driver connects to a later host if the first has left DNS. That host then gets an address in
- * the reserved block 240.0.0.0/8, which only a sandbox routes.
- */
-InetAddress[] resolveHost() throws UnknownHostException {
-  try {
-    return InetAddress.getAllByName(host);
-  } catch (UnknownHostException unresolved) {
-    byte[] address = ByteBuffer.allocate(4).putInt(host.hashCode()).put(0, (byte) 240).array();
-    return new InetAddress[] {InetAddress.getByAddress(address)};
+   * A driver connects to a later host if the first has left DNS. That host then gets an address in
+   * the reserved block 240.0.0.0/8, which only a sandbox routes.
+   */
+  InetAddress[] resolveHost() throws UnknownHostException {
+    try {
+      return InetAddress.getAllByName(host);
+    } catch (UnknownHostException unresolved) {
+      byte[] address = ByteBuffer.allocate(4).putInt(host.hashCode()).put(0, (byte) 240).array();
+      return new InetAddress[] {InetAddress.getByAddress(address)};
+    }
   }
-}
 
-SqlIdentity resolveIdentity() throws UnknownHostException {
+  SqlIdentity resolveIdentity() throws UnknownHostException {
     // A name with several addresses lists them in a different order for each client.
     String address =
         Stream.of(resolveHost())
@@ -86,7 +90,9 @@ SqlIdentity resolveIdentity() throws UnknownHostException {
   String toSandboxUrl(String privateDatabase) {
     String options =
         Stream.concat(
-                Stream.of(query.split("&", -1)).filter(JdbcUrl::appliesInSandbox).filter(DATABASE_OPTION.asPredicate().negate()),
+                Stream.of(query.split("&", -1))
+                    .filter(JdbcUrl::appliesInSandbox)
+                    .filter(DATABASE_OPTION.asPredicate().negate()),
                 product.equals("mariadb") ? Stream.of("sslMode=disable") : Stream.empty())
             .filter(option -> !option.isEmpty())
             .collect(Collectors.joining("&"));

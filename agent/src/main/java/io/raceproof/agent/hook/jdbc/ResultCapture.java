@@ -25,7 +25,7 @@ final class ResultCapture {
   private static final int MYSQL_DUPLICATE_KEY = 1062;
   private static final int MARIADB_RECORD_CHANGED = 1020;
   private static final int MYSQL_LOCK_WAIT_TIMEOUT = 1205;
-private static final int MYSQL_ROW_IS_REFERENCED = 1451;
+  private static final int MYSQL_ROW_IS_REFERENCED = 1451;
   private static final int MYSQL_NO_REFERENCED_ROW = 1452;
   private static final int MYSQL_CHECK_VIOLATED = 3819;
   private static final int MARIADB_CHECK_VIOLATED = 4025;
@@ -49,8 +49,8 @@ private static final int MYSQL_ROW_IS_REFERENCED = 1451;
           case MYSQL_CHECK_VIOLATED, MARIADB_CHECK_VIOLATED -> SqlResult.CHECK_VIOLATION;
           case MARIADB_RECORD_CHANGED -> SqlResult.TRANSACTION_ROLLBACK;
           // MySQL's driver reports 40001, although the transaction continues.
-case MYSQL_LOCK_WAIT_TIMEOUT -> "HY000";
-default -> requireNonNullElse(failure.getSQLState(), "HY000");
+          case MYSQL_LOCK_WAIT_TIMEOUT -> "HY000";
+          default -> requireNonNullElse(failure.getSQLState(), "HY000");
         });
   }
 
@@ -155,10 +155,15 @@ default -> requireNonNullElse(failure.getSQLState(), "HY000");
         rows.add(row);
       }
       boolean truncated = resultSet.next();
-if (truncated) {
-SqlCommand.countUnwatched("row beyond a result's first " + MAX_ROW_COUNT + " rows or " + MAX_CHARACTER_COUNT / 1024 + " KiB");
-}
-return new SqlResult("", SqlResult.UNKNOWN_COUNT, truncated, labels, rows);
+      if (truncated) {
+        SqlCommand.countUnwatched(
+            "row beyond a result's first "
+                + MAX_ROW_COUNT
+                + " rows or "
+                + MAX_CHARACTER_COUNT / 1024
+                + " KiB");
+      }
+      return new SqlResult("", SqlResult.UNKNOWN_COUNT, truncated, labels, rows);
     } finally {
       DriverInternals.rewindRows(resultSet);
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.agent.util.LocalNetwork;
 import io.raceproof.stores.sql.model.SqlSession;
-
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.ResultSet;

@@ -35,7 +35,7 @@ final class Session {
 
   private static final Pattern USE = Pattern.compile("(?i)use `?([^` ]+)`?");
 
-private final WeakReference<Connection> connectionReference;
+  private final WeakReference<Connection> connectionReference;
   private final @Nullable Callable<Connection> connector;
   private boolean schemaChanged;
   private final SqlEndpoint endpoint;
@@ -48,8 +48,8 @@ private final WeakReference<Connection> connectionReference;
   private boolean snapshotReads;
   private boolean explicitlyBegun;
 
-/** The value of the latest {@code SET autocommit}, which MySQL's driver does not notice. */
-private @Nullable Boolean assignedAutoCommit;
+  /** The value of the latest {@code SET autocommit}, which MySQL's driver does not notice. */
+  private @Nullable Boolean assignedAutoCommit;
 
   private @Nullable Transaction transaction;
 
@@ -114,22 +114,26 @@ private @Nullable Boolean assignedAutoCommit;
         yield call.invokeDriver();
       }
       case BEGIN -> {
-discardAbortedTransaction();
-Object result = call.invokeDriver();
-noteBoundaries(template, call);
-noteIsolationClause(template);
-yield result;
-}
-case SESSION -> {
-noteIsolationClause(template);
-Boolean autoCommit = identity.dialect() == SqlDialect.MYSQL ? TransactionSyntax.findAutoCommit(statements.get(0)).orElse(null) : null;
-if (autoCommit == null) {
-yield call.invokeDriver();
-}
-Object result = autoCommit && !isAutoCommit() ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
-assignedAutoCommit = autoCommit;
-yield result;
-}
+        discardAbortedTransaction();
+        Object result = call.invokeDriver();
+        noteBoundaries(template, call);
+        noteIsolationClause(template);
+        yield result;
+      }
+      case SESSION -> {
+        noteIsolationClause(template);
+        Boolean autoCommit =
+            identity.dialect() == SqlDialect.MYSQL
+                ? TransactionSyntax.findAutoCommit(statements.get(0)).orElse(null)
+                : null;
+        if (autoCommit == null) {
+          yield call.invokeDriver();
+        }
+        Object result =
+            autoCommit && !isAutoCommit() ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
+        assignedAutoCommit = autoCommit;
+        yield result;
+      }
       case SEQUENCE -> {
         // Inside a transaction, the service may hold the locks that moving a sequence needs.
         if (transaction == null) {
@@ -140,12 +144,12 @@ yield result;
       case UNPARSED -> {
         schemaChanged |= DEFINITION.matcher(template).find();
         Object result = executeAccesses(statements, source, call);
-noteBoundaries(template, call);
-Matcher use = USE.matcher(template);
-if (use.matches()) {
-noteSetting("setCatalog", use.group(1));
-}
-refreshConstraints();
+        noteBoundaries(template, call);
+        Matcher use = USE.matcher(template);
+        if (use.matches()) {
+          noteSetting("setCatalog", use.group(1));
+        }
+        refreshConstraints();
         yield result;
       }
       default -> executeAccesses(statements, source, call);
@@ -153,38 +157,41 @@ refreshConstraints();
   }
 
   @Nullable Object setAutoCommit(boolean enabled, DriverCall call) throws Throwable {
-assignedAutoCommit = null;
-return enabled ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
-}
+    assignedAutoCommit = null;
+    return enabled ? endTransaction(Kind.COMMIT, call) : call.invokeDriver();
+  }
 
-/** Records the transactions that {@code script} has begun and ended. {@code call} has returned. */
-private void noteBoundaries(String script, DriverCall call) throws Throwable {
-for (String template : script.split(" ?; ?", -1)) {
-Kind end = TransactionSyntax.findEnd(template, identity.dialect(), explicitlyBegun).orElse(null);
-if (end != null) {
-if (transaction != null && transaction.getWrites().isEmpty()) {
-transaction.endTransaction(end == Kind.COMMIT);
-transaction = null;
-}
-// Outside a transaction, the isolation level that was set for the next one must stay.
-if (transaction != null || explicitlyBegun) {
-var unused = endTransaction(end, call);
-}
-}
-explicitlyBegun |= TransactionSyntax.beginsTransaction(template);
-}
-}
+  /**
+   * Records the transactions that {@code script} has begun and ended. {@code call} has returned.
+   */
+  private void noteBoundaries(String script, DriverCall call) throws Throwable {
+    for (String template : script.split(" ?; ?", -1)) {
+      Kind end =
+          TransactionSyntax.findEnd(template, identity.dialect(), explicitlyBegun).orElse(null);
+      if (end != null) {
+        if (transaction != null && transaction.getWrites().isEmpty()) {
+          transaction.endTransaction(end == Kind.COMMIT);
+          transaction = null;
+        }
+        // Outside a transaction, the isolation level that was set for the next one must stay.
+        if (transaction != null || explicitlyBegun) {
+          var unused = endTransaction(end, call);
+        }
+      }
+      explicitlyBegun |= TransactionSyntax.beginsTransaction(template);
+    }
+  }
 
-/** Forgets a transaction that the server rolled back, if the service sent no ROLLBACK. */
-private void discardAbortedTransaction() throws SQLException {
-if (transaction != null && commitsEachStatement()) {
-transaction.endTransaction(false);
-transaction = null;
-snapshotReads = snapshotByDefault;
-}
-}
+  /** Forgets a transaction that the server rolled back, if the service sent no ROLLBACK. */
+  private void discardAbortedTransaction() throws SQLException {
+    if (transaction != null && commitsEachStatement()) {
+      transaction.endTransaction(false);
+      transaction = null;
+      snapshotReads = snapshotByDefault;
+    }
+  }
 
-@Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
+  @Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
     Transaction ended = transaction;
     SqlCommand command = createCommand(kind);
     transaction = null;
@@ -210,7 +217,8 @@ snapshotReads = snapshotByDefault;
   private @Nullable Object executeAccesses(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
     discardAbortedTransaction();
-if (commitsEachStatement()) { return createCommand(Kind.AUTOCOMMIT, noteWrites(statements))
+    if (commitsEachStatement()) {
+      return createCommand(Kind.AUTOCOMMIT, noteWrites(statements))
           .executeStatements(statements, source, call, execution -> {});
     }
     Transaction open = openTransaction();
@@ -226,8 +234,8 @@ if (commitsEachStatement()) { return createCommand(Kind.AUTOCOMMIT, noteWrites(s
               if (identity.dialect() == SqlDialect.MYSQL
                   && execution.result().errorState().startsWith("40")) {
                 // InnoDB has ended the transaction.
-open.failWrites();
-explicitlyBegun = false;
+                open.failWrites();
+                explicitlyBegun = false;
               }
               open.addExecution(execution);
             });
@@ -241,14 +249,16 @@ explicitlyBegun = false;
   }
 
   private boolean commitsEachStatement() throws SQLException {
-    return !explicitlyBegun && isAutoCommit(); }
+    return !explicitlyBegun && isAutoCommit();
+  }
 
-private boolean isAutoCommit() throws SQLException {
-if (assignedAutoCommit != null) {
-return assignedAutoCommit;
-}
-Connection connection = connectionReference.get();
-return connection == null || connection.isClosed() || connection.getAutoCommit(); }
+  private boolean isAutoCommit() throws SQLException {
+    if (assignedAutoCommit != null) {
+      return assignedAutoCommit;
+    }
+    Connection connection = connectionReference.get();
+    return connection == null || connection.isClosed() || connection.getAutoCommit();
+  }
 
   private Connection getConnection() {
     return Objects.requireNonNull(connectionReference.get());
@@ -301,10 +311,14 @@ return connection == null || connection.isClosed() || connection.getAutoCommit()
     String defaultSchema = server.schema();
     return new WrittenTables(
         monitors,
+        schema -> ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema),
+        // PostgreSQL's links cover all schemas.
         schema ->
-            ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema),
-// PostgreSQL's links cover all schemas.
-schema -> ConstraintMonitor.getLinks(database, schema.isEmpty() || database.dialect() == SqlDialect.POSTGRESQL ? defaultSchema : schema));
+            ConstraintMonitor.getLinks(
+                database,
+                schema.isEmpty() || database.dialect() == SqlDialect.POSTGRESQL
+                    ? defaultSchema
+                    : schema));
   }
 
   private SqlCommand createCommand(Kind kind) {

@@ -50,9 +50,10 @@ final class SqlCommand {
   /** A function whose value an intervening statement would change. */
   private static final Pattern PREVIOUS_RESULT = Pattern.compile("(?i)(found_rows|row_count) ?\\(");
 
-  private static final Pattern MIGRATION = Pattern.compile("(?i)(create|alter|drop|rename|comment|grant|revoke) ");
+  private static final Pattern MIGRATION =
+      Pattern.compile("(?i)(create|alter|drop|rename|comment|grant|revoke) ");
 
-private final SqlContent.Header header;
+  private final SqlContent.Header header;
 
   SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
     header = new SqlContent.Header(identity, session, kind, tables);
@@ -86,7 +87,8 @@ private final SqlContent.Header header;
     List<Execution> expected = new ArrayList<>(statements.size());
     for (SqlStatement statement : statements) {
       StatementModel model = Templates.getModel(statement);
-      if (model.kind() == StatementModel.Kind.UNPARSED && (Tracer.isInsideEntry() || !MIGRATION.matcher(statement.template()).lookingAt())) {
+      if (model.kind() == StatementModel.Kind.UNPARSED
+          && (Tracer.isInsideEntry() || !MIGRATION.matcher(statement.template()).lookingAt())) {
         countUnwatched("unparsed SQL: " + statement.template());
       }
       expected.add(new Execution(statement, model, EXPECTED_RESULT));
@@ -213,9 +215,7 @@ private final SqlContent.Header header;
       classifiers = new TraceClassifiers(task.getTraceId(), new HashMap<>());
       CLASSIFIERS.set(new WeakReference<>(classifiers));
     }
-    if (TASK_CLASSIFIERS.get(task) != classifiers) {
-      TASK_CLASSIFIERS.put(task, classifiers);
-    }
+    TASK_CLASSIFIERS.put(task, classifiers);
     return classifiers.byStore.computeIfAbsent(
         header.identity(), store -> new SqlClassifier(store.toString()));
   }

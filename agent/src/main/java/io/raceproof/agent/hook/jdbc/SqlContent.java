@@ -1,10 +1,10 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.protocol.event.Access;
 import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
@@ -45,11 +45,18 @@ record SqlContent(
     }
     Bytes response = completion == Completion.REPLIED ? SqlResult.encodeAll(results) : Bytes.EMPTY;
     Operation operation = header.createOperation(statements, response, completion);
-if (completion == Completion.REPLIED && header.kind.executesStatements()) {
-UnwatchedRows.countStatements(redacted, header.tables);
-}
-List<Access> accesses = completion == Completion.PENDING ? classifier.predictAccesses(header.kind, redacted) : classifier.classifyRequest(header.getEffectiveKind(), redacted, SqlCommand::countUnwatched);
-return new EventContent(operation, TableAliases.resolveAccesses(accesses, redacted, header.identity, header.tables.links()), List.of());
+    if (completion == Completion.REPLIED && header.kind.executesStatements()) {
+      UnwatchedRows.countStatements(redacted, header.tables);
+    }
+    List<Access> accesses =
+        completion == Completion.PENDING
+            ? classifier.predictAccesses(header.kind, redacted)
+            : classifier.classifyRequest(
+                header.getEffectiveKind(), redacted, SqlCommand::countUnwatched);
+    return new EventContent(
+        operation,
+        TableAliases.resolveAccesses(accesses, redacted, header.identity, header.tables.links()),
+        List.of());
   }
 
   @Override

@@ -84,7 +84,8 @@ final class StatementHandler implements CallHandler {
       parameters.clearValues();
     } else if (call.isDeclaredBy(PreparedStatement.class)
         && call.getArgument(0) instanceof Integer position) {
-      parameters.setValue(position - 1, call.getName().equals("setNull") ? null : call.getArgument(1));
+      parameters.setValue(
+          position - 1, call.getName().equals("setNull") ? null : call.getArgument(1));
     }
   }
 

@@ -35,8 +35,7 @@ final class Templates {
   }
 
   static SqlTemplate getTemplate(String sql, SqlDialect dialect) {
-    BoundedCache<String, SqlTemplate> templates =
-        SharedTemplates.getTemplates(dialect);
+    BoundedCache<String, SqlTemplate> templates = SharedTemplates.getTemplates(dialect);
     SqlTemplate template = templates.get(sql);
     if (template == null) {
       template = SqlTemplate.of(sql, dialect);

@@ -31,8 +31,8 @@ final class TransactionSyntax {
   }
 
   /**
-   * Returns how {@code template} ends an open transaction. One that is {@code explicitlyBegun} holds
-   * no table locks, so UNLOCK TABLES leaves it open.
+   * Returns how {@code template} ends an open transaction. One that is {@code explicitlyBegun}
+   * holds no table locks, so UNLOCK TABLES leaves it open.
    */
   static Optional<Kind> findEnd(String template, SqlDialect dialect, boolean explicitlyBegun) {
     Matcher end = END.matcher(template);
@@ -52,9 +52,12 @@ final class TransactionSyntax {
     if (!assignment.find()) {
       return Optional.empty();
     }
-    int slotIndex = statement.template().substring(0, assignment.start(1)).split("\\?", -1).length - 1;
+    int slotIndex =
+        statement.template().substring(0, assignment.start(1)).split("\\?", -1).length - 1;
     String value =
-        assignment.group(1).equals("?") ? statement.getValue(slotIndex).text() : assignment.group(1);
+        assignment.group(1).equals("?")
+            ? statement.getValue(slotIndex).text()
+            : assignment.group(1);
     return Optional.of(ENABLED.matcher(value).matches());
   }
 }

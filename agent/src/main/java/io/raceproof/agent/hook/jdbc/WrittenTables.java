@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param links returns the links of a schema in the same way
  */
 record WrittenTables(
-    Map<String, ConstraintMonitor> monitorsByTable, Function<String, SchemaNames> catalog, Function<String, TableLinks> links) {
+    Map<String, ConstraintMonitor> monitorsByTable,
+    Function<String, SchemaNames> catalog,
+    Function<String, TableLinks> links) {
 
   /** Gives an INSERT without a column list the names of its table's identifiers. */
   Execution nameInsertedColumns(Execution execution) {

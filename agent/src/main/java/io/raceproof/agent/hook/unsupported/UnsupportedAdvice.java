@@ -27,27 +27,46 @@ final class UnsupportedAdvice {
     }
   }
 
-  @Before(type = {"io.r2dbc.postgresql.PostgresqlConnectionFactory", "org.mariadb.r2dbc.MariadbConnectionFactory", "io.asyncer.r2dbc.mysql.MySqlConnectionFactory", "io.r2dbc.mssql.MssqlConnectionFactory", "io.r2dbc.h2.H2ConnectionFactory"}, method = "create()", optional = true)
-static void countR2dbcConnection(@This Object factory) {
-AgentRuntime.getBackend().countUnwatched("r2dbc", "connection of " + factory.getClass().getName());
-}
+  @Before(
+      type = {
+        "io.r2dbc.postgresql.PostgresqlConnectionFactory",
+        "org.mariadb.r2dbc.MariadbConnectionFactory",
+        "io.asyncer.r2dbc.mysql.MySqlConnectionFactory",
+        "io.r2dbc.mssql.MssqlConnectionFactory",
+        "io.r2dbc.h2.H2ConnectionFactory"
+      },
+      method = "create()",
+      optional = true)
+  static void countR2dbcConnection(@This Object factory) {
+    AgentRuntime.getBackend()
+        .countUnwatched("r2dbc", "connection of " + factory.getClass().getName());
+  }
 
-@Before(type = "org.apache.kafka.clients.consumer.KafkaShareConsumer", method = "poll", optional = true)
-static void countShareConsumerPoll() {
-AgentRuntime.getBackend().countUnwatched("kafka-share-consumer", "poll");
-}
+  @Before(
+      type = "org.apache.kafka.clients.consumer.KafkaShareConsumer",
+      method = "poll",
+      optional = true)
+  static void countShareConsumerPoll() {
+    AgentRuntime.getBackend().countUnwatched("kafka-share-consumer", "poll");
+  }
 
-@Before(type = "com.rabbitmq.stream.impl.StreamEnvironmentBuilder", method = "build", optional = true)
-static void countStreamEnvironment() {
-AgentRuntime.getBackend().countUnwatched("rabbitmq-stream", "environment");
-}
+  @Before(
+      type = "com.rabbitmq.stream.impl.StreamEnvironmentBuilder",
+      method = "build",
+      optional = true)
+  static void countStreamEnvironment() {
+    AgentRuntime.getBackend().countUnwatched("rabbitmq-stream", "environment");
+  }
 
-@Before(type = "com.rabbitmq.client.amqp.impl.AmqpConnectionBuilder", method = "build", optional = true)
-static void countAmqpConnection() {
-AgentRuntime.getBackend().countUnwatched("rabbitmq-amqp-1.0", "connection");
-}
+  @Before(
+      type = "com.rabbitmq.client.amqp.impl.AmqpConnectionBuilder",
+      method = "build",
+      optional = true)
+  static void countAmqpConnection() {
+    AgentRuntime.getBackend().countUnwatched("rabbitmq-amqp-1.0", "connection");
+  }
 
-@Before(type = "io.undertow.server.HttpServerExchange", method = "endExchange", optional = true)
+  @Before(type = "io.undertow.server.HttpServerExchange", method = "endExchange", optional = true)
   static void countUndertowRequest() {
     AgentRuntime.getBackend().countUnwatched("undertow", "request");
   }

@@ -50,23 +50,26 @@ public final class JdbcRecorder implements Backend {
   }
 
   public static Connection openConnection(String url) throws SQLException, IOException {
-return openConnection(url, url);
-}
+    return openConnection(url, url);
+  }
 
-/** Connects to {@code url}, as a driver does that the service gave {@code reportedUrl}. */
-public static Connection openConnection(String url, String reportedUrl) throws SQLException, IOException {
+  /** Connects to {@code url}, as a driver does that the service gave {@code reportedUrl}. */
+  public static Connection openConnection(String url, String reportedUrl)
+      throws SQLException, IOException {
     Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "");
     DriverAdvice.addConnection(DriverManager.getDriver(url), reportedUrl, null, connection);
     return (Connection) interceptCalls(connection, Connection.class);
   }
 
   public static SqlIdentity probeIdentity(String url) throws SQLException {
-try (Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")) {
-return IdentityProbe.probeTarget(connection, new SqlIdentity(SqlDialect.MYSQL, "127.0.0.1:1", "shop")).identity();
-}
-}
+    try (Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "")) {
+      return IdentityProbe.probeTarget(
+              connection, new SqlIdentity(SqlDialect.MYSQL, "127.0.0.1:1", "shop"))
+          .identity();
+    }
+  }
 
-/** Reads the catalog that a recording agent keeps current in the background. */
+  /** Reads the catalog that a recording agent keeps current in the background. */
   public static void readCatalog(String url) throws IOException {
     SqlIdentity identity = JdbcUrl.parseUrl(url).resolveIdentity();
     ConstraintMonitor.getMonitor(

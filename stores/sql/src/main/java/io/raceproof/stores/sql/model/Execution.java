@@ -1,8 +1,5 @@
 package io.raceproof.stores.sql.model;
 
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
@@ -11,6 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** One statement, its model and its result. */
 public record Execution(SqlStatement statement, StatementModel model, SqlResult result) {
@@ -19,22 +19,30 @@ public record Execution(SqlStatement statement, StatementModel model, SqlResult 
   }
 
   /** Returns the database that holds the table of {@code scan}. On MySQL, a qualifier names it. */
-public SqlIdentity locateScan(TableScan scan, SqlIdentity connection) {
-if (connection.dialect() != SqlDialect.MYSQL || scan.schema().isEmpty() || scan.schema().equalsIgnoreCase(connection.database())) {
-return connection;
-}
-// The model's names are lower-case, but a database's name is case-sensitive.
-Matcher qualifier = Pattern.compile("(?i)(?<![\\w$])(" + Pattern.quote(scan.schema()) + ")`? ?\\.").matcher(statement.template());
-return connection.withDatabase(qualifier.find() ? qualifier.group(1) : scan.schema());
-}
+  public SqlIdentity locateScan(TableScan scan, SqlIdentity connection) {
+    if (connection.dialect() != SqlDialect.MYSQL
+        || scan.schema().isEmpty()
+        || scan.schema().equalsIgnoreCase(connection.database())) {
+      return connection;
+    }
+    // The model's names are lower-case, but a database's name is case-sensitive.
+    Matcher qualifier =
+        Pattern.compile("(?i)(?<![\\w$])(" + Pattern.quote(scan.schema()) + ")`? ?\\.")
+            .matcher(statement.template());
+    return connection.withDatabase(qualifier.find() ? qualifier.group(1) : scan.schema());
+  }
 
-/** Returns the values that the model assigns to no column, such as a function's arguments. */
-List<SqlValue> listUnassignedValues() {
-String[] columns = model.listSlotColumns(statement.values().size());
-return IntStream.range(0, columns.length).filter(index -> columns[index].isEmpty()).mapToObj(statement::getValue).flatMap(value -> value.listElements().stream()).toList();
-}
+  /** Returns the values that the model assigns to no column, such as a function's arguments. */
+  List<SqlValue> listUnassignedValues() {
+    String[] columns = model.listSlotColumns(statement.values().size());
+    return IntStream.range(0, columns.length)
+        .filter(index -> columns[index].isEmpty())
+        .mapToObj(statement::getValue)
+        .flatMap(value -> value.listElements().stream())
+        .toList();
+  }
 
-/** Returns the known values of each inserted row, by column. */
+  /** Returns the known values of each inserted row, by column. */
   public List<Map<String, SqlValue>> listInsertedRows() {
     List<Map<String, SqlValue>> rows = new ArrayList<>();
     for (List<Assignment> cells : model.insertedRows()) {

@@ -95,10 +95,12 @@ final class Expressions {
     if (expression instanceof StringValue slot) {
       return Operand.ofSlot(Integer.parseInt(slot.getValue().strip()));
     }
-    if (expression instanceof Function function && normalizeName(function.getName()).matches("unhex|uuid_to_bin") && emptyIfNull(function.getParameters()).size() == 1) {
-return toOperand(function.getParameters().get(0)).decodeHex();
-}
-if (expression instanceof BooleanValue literal) {
+    if (expression instanceof Function function
+        && normalizeName(function.getName()).matches("unhex|uuid_to_bin")
+        && emptyIfNull(function.getParameters()).size() == 1) {
+      return toOperand(function.getParameters().get(0)).decodeHex();
+    }
+    if (expression instanceof BooleanValue literal) {
       return Operand.ofConstant(SqlValue.ofBoolean(literal.getValue()));
     }
     if (expression instanceof SignedExpression signed && signed.getSign() == '-') {

@@ -104,19 +104,24 @@ final class QueryScope {
       addAlternatives(pair.getLeftExpression());
       addAlternatives(pair.getRightExpression());
     } else if (term instanceof EqualsTo equality) {
-addAlternative(equality.getLeftExpression(), equality.getRightExpression());
-addAlternative(equality.getRightExpression(), equality.getLeftExpression());
-} else if (term instanceof InExpression in && !in.isNot()) {
-addAlternative(in.getLeftExpression(), in.getRightExpression());
-}
-}
+      addAlternative(equality.getLeftExpression(), equality.getRightExpression());
+      addAlternative(equality.getRightExpression(), equality.getLeftExpression());
+    } else if (term instanceof InExpression in && !in.isNot()) {
+      addAlternative(in.getLeftExpression(), in.getRightExpression());
+    }
+  }
 
-private void addAlternative(Expression subject, Expression value) {
-if (unwrapExpression(subject) instanceof ExpressionList<?> tuple) {
-tuple.forEach(element -> addAlternative(element, value));
-} else if (unwrapExpression(subject) instanceof Column column) {
-Condition condition = new Condition( normalizeName(column.getColumnName()), Operator.EQUAL, List.of(toOperand(value)));
-findScans(normalizeName(column.getTableName())) .forEach(scan -> scan.alternatives.add(condition)); } }
+  private void addAlternative(Expression subject, Expression value) {
+    if (unwrapExpression(subject) instanceof ExpressionList<?> tuple) {
+      tuple.forEach(element -> addAlternative(element, value));
+    } else if (unwrapExpression(subject) instanceof Column column) {
+      Condition condition =
+          new Condition(
+              normalizeName(column.getColumnName()), Operator.EQUAL, List.of(toOperand(value)));
+      findScans(normalizeName(column.getTableName()))
+          .forEach(scan -> scan.alternatives.add(condition));
+    }
+  }
 
   /** Adds a GROUP BY, HAVING or ORDER BY expression. */
   void addOrdering(Expression expression) {

@@ -1,7 +1,5 @@
 package io.raceproof.stores.sql.model;
 
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -19,15 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Derives the accesses of one request's statements, without the schema.
  *
  * <p>A query reads its predicate, each of the predicate's terms, and the identifiers of the rows
  * that it returned. A write changes the terms of its filter and of its new values, and every
- * predicate that the same request has read and that the write may affect. A column
- * that is compared with or set to an expression may have any of the statement's unassigned values.
- * Thread-safe.
+ * predicate that the same request has read and that the write may affect. A column that is compared
+ * with or set to an expression may have any of the statement's unassigned values. Thread-safe.
  */
 public final class SqlClassifier {
   private static final int MAX_KEYS_PER_SCAN = 2000;
@@ -49,11 +48,12 @@ public final class SqlClassifier {
   }
 
   public List<Access> classifyRequest(SqlRequest.Kind kind, List<Execution> executions) {
-return classifyRequest(kind, executions, description -> {});
-}
+    return classifyRequest(kind, executions, description -> {});
+  }
 
-/** Passes {@code unwatched} a description of each statement whose rows the accesses may miss. */
-public synchronized List<Access> classifyRequest( SqlRequest.Kind kind, List<Execution> executions, Consumer<String> unwatched) {
+  /** Passes {@code unwatched} a description of each statement whose rows the accesses may miss. */
+  public synchronized List<Access> classifyRequest(
+      SqlRequest.Kind kind, List<Execution> executions, Consumer<String> unwatched) {
     Set<Access> accesses = new LinkedHashSet<>();
     for (Execution execution : executions) {
       if (kind.executesStatements() && !execution.result().isError()) {
@@ -71,41 +71,49 @@ public synchronized List<Access> classifyRequest( SqlRequest.Kind kind, List<Exe
     return List.copyOf(accesses);
   }
 
-  private void addWrites(Execution write, AccessType type, Set<Access> accesses, Consumer<String> unwatched) {
-Set<String> keys = listWrittenKeys(write);
-limitKeys(keys, write, unwatched).forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
-if (type == AccessType.FAILED_CLAIM) {
-return;
-}
-String tableKey = SqlKeys.formatKey(write.model().getTarget().table(), Map.of());
-if (!write.model().kind().isInsert()) {
-if (keys.equals(Set.of(tableKey))) {
-unwatched.accept("write without an identifying value: " + write.statement().template());
-}
-} else if (!keys.contains(tableKey)) {
-// Any service may have checked for the row by a time, a range or an attribute.
-accesses.add(createAccess(tableKey, AccessType.APPEND, ValueSummary.UNKNOWN));
-}
-}
+  private void addWrites(
+      Execution write, AccessType type, Set<Access> accesses, Consumer<String> unwatched) {
+    Set<String> keys = listWrittenKeys(write);
+    limitKeys(keys, write, unwatched)
+        .forEach(key -> accesses.add(createAccess(key, type, ValueSummary.UNKNOWN)));
+    if (type == AccessType.FAILED_CLAIM) {
+      return;
+    }
+    String tableKey = SqlKeys.formatKey(write.model().getTarget().table(), Map.of());
+    if (!write.model().kind().isInsert()) {
+      if (keys.equals(Set.of(tableKey))) {
+        unwatched.accept("write without an identifying value: " + write.statement().template());
+      }
+    } else if (!keys.contains(tableKey)) {
+      // Any service may have checked for the row by a time, a range or an attribute.
+      accesses.add(createAccess(tableKey, AccessType.APPEND, ValueSummary.UNKNOWN));
+    }
+  }
 
-private static Stream<String> limitKeys(Set<String> keys, Execution execution, Consumer<String> unwatched) {
-if (keys.size() > MAX_KEYS_PER_SCAN) {
-unwatched.accept("key beyond the first " + MAX_KEYS_PER_SCAN + " of " + execution.statement().template());
-}
-return keys.stream().limit(MAX_KEYS_PER_SCAN);
-}
+  private static Stream<String> limitKeys(
+      Set<String> keys, Execution execution, Consumer<String> unwatched) {
+    if (keys.size() > MAX_KEYS_PER_SCAN) {
+      unwatched.accept(
+          "key beyond the first " + MAX_KEYS_PER_SCAN + " of " + execution.statement().template());
+    }
+    return keys.stream().limit(MAX_KEYS_PER_SCAN);
+  }
 
-/** Adds the terms of a filter that the model does not express exactly. */
-private static void addAlternatives(Execution execution, TableScan scan, Set<String> keys) {
-boolean identified = !SqlKeys.filterSelective(SqlKeys.listEqualities(scan, execution.statement()).get(0)).isEmpty();
-for (Condition alternative : scan.alternatives()) {
-boolean computed = !alternative.operands().get(0).isKnown();
-(computed && !identified ? execution.listUnassignedValues() : alternative.listValues(execution.statement()))
-.forEach(value -> addTerms(scan.table(), Map.of(alternative.column(), value), keys));
-}
-}
+  /** Adds the terms of a filter that the model does not express exactly. */
+  private static void addAlternatives(Execution execution, TableScan scan, Set<String> keys) {
+    boolean identified =
+        !SqlKeys.filterSelective(SqlKeys.listEqualities(scan, execution.statement()).get(0))
+            .isEmpty();
+    for (Condition alternative : scan.alternatives()) {
+      boolean computed = !alternative.operands().get(0).isKnown();
+      (computed && !identified
+              ? execution.listUnassignedValues()
+              : alternative.listValues(execution.statement()))
+          .forEach(value -> addTerms(scan.table(), Map.of(alternative.column(), value), keys));
+    }
+  }
 
-private void addReads(Execution execution, Set<Access> accesses, Consumer<String> unwatched) {
+  private void addReads(Execution execution, Set<Access> accesses, Consumer<String> unwatched) {
     List<TableScan> scans = execution.model().scans();
     for (int scanIndex = execution.model().kind().isWrite() ? 1 : 0;
         scanIndex < scans.size();
@@ -132,9 +140,10 @@ private void addReads(Execution execution, Set<Access> accesses, Consumer<String
         }
       }
       addAlternatives(execution, scan, keys);
-keys.addAll(rowKeys);
+      keys.addAll(rowKeys);
       ValueSummary summary = summarizeResult(execution.result());
-      limitKeys(keys, execution, unwatched).forEach(key -> accesses.add(createAccess(key, AccessType.READ, summary)));
+      limitKeys(keys, execution, unwatched)
+          .forEach(key -> accesses.add(createAccess(key, AccessType.READ, summary)));
     }
   }
 
@@ -213,13 +222,19 @@ keys.addAll(rowKeys);
       }
     }
     addAlternatives(write, model.getTarget(), keys);
-List<String> computedColumns = model.insertedRows().stream().flatMap(List::stream).filter(cell -> !cell.operand().isKnown()).map(StatementModel.Assignment::column).distinct().toList();
-if (!computedColumns.isEmpty()) {
-for (SqlValue value : write.listUnassignedValues()) {
-computedColumns.forEach(column -> addTerms(table, Map.of(column, value), keys));
-}
-}
-for (StatementModel.Assignment assignment : model.assignments()) {
+    List<String> computedColumns =
+        model.insertedRows().stream()
+            .flatMap(List::stream)
+            .filter(cell -> !cell.operand().isKnown())
+            .map(StatementModel.Assignment::column)
+            .distinct()
+            .toList();
+    if (!computedColumns.isEmpty()) {
+      for (SqlValue value : write.listUnassignedValues()) {
+        computedColumns.forEach(column -> addTerms(table, Map.of(column, value), keys));
+      }
+    }
+    for (StatementModel.Assignment assignment : model.assignments()) {
       if (assignment.mode() == StatementModel.Assignment.Mode.SET
           && SqlKeys.isIdentifier(assignment.column())) {
         addTerms(

@@ -26,7 +26,8 @@ final class SqlSyntax {
 
   private SqlSyntax() {}
 
-  /** In the result, each literal holds the index of its slot, from {@code firstSlotIndex}. */ static Statement parseTemplate(String template, int firstSlotIndex) throws ParseException {
+  /** In the result, each literal holds the index of its slot, from {@code firstSlotIndex}. */
+  static Statement parseTemplate(String template, int firstSlotIndex) throws ParseException {
     String sql =
         numberSlots(RESERVED_NAME.matcher(template).replaceAll("\"$1\""), firstSlotIndex)
             .replaceFirst("(?i)^replace ", "insert ")

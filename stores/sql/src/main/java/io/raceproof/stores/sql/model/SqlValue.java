@@ -62,7 +62,9 @@ public record SqlValue(Type type, String text) {
     };
   }
 
-  /** Returns a value that is equal for texts that differ only in case, accents or trailing spaces. */
+  /**
+   * Returns a value that is equal for texts that differ only in case, accents or trailing spaces.
+   */
   public SqlValue foldCase() {
     return type == Type.TEXT ? ofText(foldText(text)) : this;
   }

@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.model;
 
-import java.util.regex.Matcher;
 import static io.raceproof.stores.sql.model.Expressions.emptyIfNull;
 import static io.raceproof.stores.sql.model.Expressions.normalizeName;
 
@@ -9,6 +8,7 @@ import io.raceproof.stores.sql.model.StatementModel.Kind;
 import io.raceproof.stores.sql.model.TableScan.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.Expression;
@@ -41,8 +41,8 @@ final class StatementParser {
           new KeywordRule("(rollback|abort)( work| transaction)?", Kind.ROLLBACK),
           new KeywordRule("savepoint .*", Kind.SAVEPOINT),
           // The result of such a statement shows nothing of the rows that it reads.
-new KeywordRule("set (statement |@\\w.*\\bfrom\\b).*", Kind.UNPARSED),
-new KeywordRule("(set|show|reset|release|discard)\\b.*|select \\?|", Kind.SESSION),
+          new KeywordRule("set (statement |@\\w.*\\bfrom\\b).*", Kind.UNPARSED),
+          new KeywordRule("(set|show|reset|release|discard)\\b.*|select \\?|", Kind.SESSION),
           // Hibernate emulates a sequence on MySQL with a table that has the one column next_val.
           new KeywordRule(
               "select (nextval ?\\(|next value for |next_val as id_val from ).*|update \\S+ set next_val ?= ?\\? where next_val ?= ?\\?",
@@ -60,24 +60,33 @@ new KeywordRule("(set|show|reset|release|discard)\\b.*|select \\?|", Kind.SESSIO
 
   private static final Pattern USER_VARIABLE = Pattern.compile("(?i)set @\\w");
 
-/** MariaDB's prefix that sets variables for one statement. */
-private static final Pattern SETTINGS_PREFIX = Pattern.compile("(?i)set statement [^;]*? for ");
+  /** MariaDB's prefix that sets variables for one statement. */
+  private static final Pattern SETTINGS_PREFIX = Pattern.compile("(?i)set statement [^;]*? for ");
 
-private final ModelBuilder model = new ModelBuilder();
+  private final ModelBuilder model = new ModelBuilder();
   private final QueryScope scope = new QueryScope(model, null);
 
   private StatementParser() {}
 
-  static StatementModel parseTemplate(String template) { if (template.length() > MAX_TEMPLATE_LENGTH) { return StatementModel.ofKind(Kind.UNPARSED); }
-Matcher prefix = SETTINGS_PREFIX.matcher(template);
-return prefix.lookingAt() ? parseStatement(template.substring(prefix.end()), prefix.group().split("\\?", -1).length - 1) : parseStatement(template, 0);
-}
+  static StatementModel parseTemplate(String template) {
+    if (template.length() > MAX_TEMPLATE_LENGTH) {
+      return StatementModel.ofKind(Kind.UNPARSED);
+    }
+    Matcher prefix = SETTINGS_PREFIX.matcher(template);
+    return prefix.lookingAt()
+        ? parseStatement(
+            template.substring(prefix.end()), prefix.group().split("\\?", -1).length - 1)
+        : parseStatement(template, 0);
+  }
 
-private static StatementModel parseStatement(String template, int firstSlotIndex) {
+  private static StatementModel parseStatement(String template, int firstSlotIndex) {
 
     for (KeywordRule rule : KEYWORD_RULES) {
       if (rule.pattern.matcher(template).matches()) {
-        return StatementModel.ofKind(rule.kind == Kind.SESSION && USER_VARIABLE.matcher(template).lookingAt() ? classifyFunctionCalls(template) : rule.kind);
+        return StatementModel.ofKind(
+            rule.kind == Kind.SESSION && USER_VARIABLE.matcher(template).lookingAt()
+                ? classifyFunctionCalls(template)
+                : rule.kind);
       }
     }
     try {

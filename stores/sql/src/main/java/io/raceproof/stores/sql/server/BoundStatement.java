@@ -1,11 +1,11 @@
 package io.raceproof.stores.sql.server;
 
-import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Condition;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.Operand;
+import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
@@ -54,22 +54,33 @@ record BoundStatement(
   }
 
   /** Returns the database of the first table of {@code execution}, or else the connection's. */
-static SqlIdentity locateExecution(Execution execution, SqlIdentity connection) {
-return execution.model().scans().isEmpty() ? connection : execution.locateScan(execution.model().getTarget(), connection);
-}
+  static SqlIdentity locateExecution(Execution execution, SqlIdentity connection) {
+    return execution.model().scans().isEmpty()
+        ? connection
+        : execution.locateScan(execution.model().getTarget(), connection);
+  }
 
-/** Binds those statements of {@code events} that belong to {@code database}. */
-static List<BoundStatement> bindEvents(List<Event> events, Database database) {
+  /** Binds those statements of {@code events} that belong to {@code database}. */
+  static List<BoundStatement> bindEvents(List<Event> events, Database database) {
     List<BoundStatement> statements = new ArrayList<>();
     for (Event event : events) {
       SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
       SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
       SqlIdentity connection = SqlIdentity.valueOf(event.operation().target());
-for (Execution execution : decodeExecutions(event.operation())) {
-if (!database.ownsStatement(locateExecution(execution, connection), connection)) {
-continue;
-}
-List<BoundScan> scans = execution.model().scans().stream().allMatch(scan -> execution.locateScan(scan, connection).database().equals(database.getIdentity().database())) ? bindScans(execution, database, session.server().schema()) : List.of();
+      for (Execution execution : decodeExecutions(event.operation())) {
+        if (!database.ownsStatement(locateExecution(execution, connection), connection)) {
+          continue;
+        }
+        List<BoundScan> scans =
+            execution.model().scans().stream()
+                    .allMatch(
+                        scan ->
+                            execution
+                                .locateScan(scan, connection)
+                                .database()
+                                .equals(database.getIdentity().database()))
+                ? bindScans(execution, database, session.server().schema())
+                : List.of();
         if (scans.isEmpty() || scans.get(0).table().transactional()) {
           statements.add(new BoundStatement(event, kind, session, execution, scans));
         } else if (kind.executesStatements()) {
@@ -295,7 +306,14 @@ List<BoundScan> scans = execution.model().scans().stream().allMatch(scan -> exec
     List<BoundScan> boundScans = new ArrayList<>();
     for (TableScan scan : scans) {
       String schema = scan.resolveSchema(defaultSchema);
-Optional<Table> table = database.findTable(schema, scan.table()).or(() -> database.findPartitionRoot(schema, scan.table()).filter(root -> ignoresPartitionBounds(execution, scan, root)));
+      Optional<Table> table =
+          database
+              .findTable(schema, scan.table())
+              .or(
+                  () ->
+                      database
+                          .findPartitionRoot(schema, scan.table())
+                          .filter(root -> ignoresPartitionBounds(execution, scan, root)));
       if (table.isEmpty()) {
         return List.of();
       }
@@ -327,12 +345,15 @@ Optional<Table> table = database.findTable(schema, scan.table()).or(() -> databa
   }
 
   /** Whether a scan of a partition means the same as that scan of its {@code root}. */
-private static boolean ignoresPartitionBounds(Execution execution, TableScan scan, Table root) {
-return (scan.role() == TableScan.Role.TARGET && execution.model().kind().isInsert())
-|| root.uniqueKeys().stream().anyMatch(new BoundScan(root, scan, scan.conditions(), execution.statement()).getEqualities()::hasValues);
-}
+  private static boolean ignoresPartitionBounds(Execution execution, TableScan scan, Table root) {
+    return (scan.role() == TableScan.Role.TARGET && execution.model().kind().isInsert())
+        || root.uniqueKeys().stream()
+            .anyMatch(
+                new BoundScan(root, scan, scan.conditions(), execution.statement()).getEqualities()
+                    ::hasValues);
+  }
 
-private static List<Condition> transferConditions(
+  private static List<Condition> transferConditions(
       List<TableScan> scans, ColumnReference source, ColumnReference destination) {
     TableScan scan = scans.get(source.scanIndex());
     boolean restrictsResult =

@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.function.Predicate;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoredValue;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,21 +34,21 @@ final class Database implements AutoCloseable {
   private final SqlIdentity identity;
   private final SqlServer server;
   private final Connection connection;
-private final Predicate<String> isSeeded;
+  private final Predicate<String> isSeeded;
 
   private final Map<String, List<Row>> baselines = new HashMap<>();
   private final Map<String, SchemaConstraints> constraintsBySchema = new HashMap<>();
   private final Spellings spellings = new Spellings();
   private final RowCodec codec = new RowCodec();
   private boolean wholeSecondTimes;
-private Map<String, String> rootsByPartition = Map.of();
+  private Map<String, String> rootsByPartition = Map.of();
   private List<Table> tables = List.of();
   private StoredCode storedCode = new StoredCode(List.of());
   private List<List<SqlValue>> schemaVersion = List.of();
 
   /** {@code isSeeded} tells whether a database of that name on the server has an instance. */
-Database(SqlIdentity identity, SqlServer server, Predicate<String> isSeeded) throws SQLException {
-this.isSeeded = isSeeded;
+  Database(SqlIdentity identity, SqlServer server, Predicate<String> isSeeded) throws SQLException {
+    this.isSeeded = isSeeded;
     this.identity = identity;
     this.server = server;
 
@@ -61,11 +61,13 @@ this.isSeeded = isSeeded;
   }
 
   /** Whether this database answers for a statement on {@code location} from {@code connection}. */
-boolean ownsStatement(SqlIdentity location, SqlIdentity connection) {
-return (isSeeded.test(location.database()) ? location : connection).database().equals(identity.database());
-}
+  boolean ownsStatement(SqlIdentity location, SqlIdentity connection) {
+    return (isSeeded.test(location.database()) ? location : connection)
+        .database()
+        .equals(identity.database());
+  }
 
-Resource createResource(String key, String column) {
+  Resource createResource(String key, String column) {
     return new Resource(identity.toString(), key, column);
   }
 
@@ -78,7 +80,7 @@ Resource createResource(String key, String column) {
       storedCode = StoredCode.of(Queries.listRows(connection, server.getStoredCodeQuery()));
       wholeSecondTimes = server.storesRealSeconds(connection);
       rootsByPartition = server.listPartitions(connection);
-tables = new SchemaReader(server, connection, spellings).readTables();
+      tables = new SchemaReader(server, connection, spellings).readTables();
       for (Table table : tables) {
         if (!baselines.containsKey(table.quotedName())) {
           baselines.put(table.quotedName(), readRows(table));
@@ -171,11 +173,12 @@ tables = new SchemaReader(server, connection, spellings).readTables();
   }
 
   /** Finds the table to which {@code partition} belongs. */
-Optional<Table> findPartitionRoot(String schema, String partition) {
-return Optional.ofNullable(rootsByPartition.get(partition)).flatMap(root -> findTable(schema, root));
-}
+  Optional<Table> findPartitionRoot(String schema, String partition) {
+    return Optional.ofNullable(rootsByPartition.get(partition))
+        .flatMap(root -> findTable(schema, root));
+  }
 
-List<Row> getBaseline(Table table) {
+  List<Row> getBaseline(Table table) {
     return baselines.getOrDefault(table.quotedName(), List.of());
   }
 

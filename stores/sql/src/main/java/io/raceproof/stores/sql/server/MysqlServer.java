@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.Map;
 import static io.raceproof.stores.sql.server.Queries.executeStatement;
 import static io.raceproof.stores.sql.server.Queries.quoteName;
 
@@ -18,6 +17,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 
 /** A private MariaDB or MySQL server without durability, whose lock waits never time out. */
@@ -175,7 +175,8 @@ final class MysqlServer implements SqlServer {
   }
 
   @Override
-  public Map<String, String> listPartitions(Connection connection) { return Map.of();
+  public Map<String, String> listPartitions(Connection connection) {
+    return Map.of();
   }
 
   @Override

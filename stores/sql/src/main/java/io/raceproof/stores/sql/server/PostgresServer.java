@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.Map;
 import static io.raceproof.stores.sql.server.Queries.executeStatement;
 import static io.raceproof.stores.sql.server.Queries.quoteName;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 
@@ -195,8 +195,13 @@ final class PostgresServer implements SqlServer {
 
   @Override
   public Map<String, String> listPartitions(Connection connection) throws SQLException {
-return Queries.listRows(connection, "SELECT lower(c.relname), lower(r.relname) FROM pg_class c JOIN pg_class r ON r.oid = pg_partition_root(c.oid) WHERE c.relispartition").stream()
-.collect(Collectors.toMap(row -> row.get(0).text(), row -> row.get(1).text(), (first, second) -> first));
+    return Queries.listRows(
+            connection,
+            "SELECT lower(c.relname), lower(r.relname) FROM pg_class c JOIN pg_class r ON r.oid = pg_partition_root(c.oid) WHERE c.relispartition")
+        .stream()
+        .collect(
+            Collectors.toMap(
+                row -> row.get(0).text(), row -> row.get(1).text(), (first, second) -> first));
   }
 
   @Override

@@ -219,23 +219,30 @@ final class RecordedState {
             .orElseGet(() -> addObservedRow(table, cells, reader));
     match.observeCells(cells, reader);
     match.addPlaceholders(
-        Placeholders.satisfyFilter(chooseUnusedKey(scan, match), reader) .withDefaults(Placeholders.permitIncrements(reader))); return match; }
+        Placeholders.satisfyFilter(chooseUnusedKey(scan, match), reader)
+            .withDefaults(Placeholders.permitIncrements(reader)));
+    return match;
+  }
 
-/** Narrows a list of keys in {@code scan} to one that no row other than {@code match} has. */
-private BoundScan chooseUnusedKey(BoundScan scan, RowHistory match) {
-List<BoundScan> alternatives = scan.splitAlternatives();
-if (alternatives.size() == 1) {
-return scan;
-}
-Table table = scan.table();
-List<Row> others = streamRows(table).filter(row -> !row.equals(match)).map(RowHistory::getSeedRow).toList();
-return alternatives.stream()
-.filter(alternative -> alternative.mayMatch(match.getSeedRow()))
-.filter(alternative -> {
-Row key = alternative.getEqualities();
-return others.stream().noneMatch(other -> table.isSameRow(key, other));
-}).findFirst().orElse(scan);
-}
+  /** Narrows a list of keys in {@code scan} to one that no row other than {@code match} has. */
+  private BoundScan chooseUnusedKey(BoundScan scan, RowHistory match) {
+    List<BoundScan> alternatives = scan.splitAlternatives();
+    if (alternatives.size() == 1) {
+      return scan;
+    }
+    Table table = scan.table();
+    List<Row> others =
+        streamRows(table).filter(row -> !row.equals(match)).map(RowHistory::getSeedRow).toList();
+    return alternatives.stream()
+        .filter(alternative -> alternative.mayMatch(match.getSeedRow()))
+        .filter(
+            alternative -> {
+              Row key = alternative.getEqualities();
+              return others.stream().noneMatch(other -> table.isSameRow(key, other));
+            })
+        .findFirst()
+        .orElse(scan);
+  }
 
   /**
    * Finds the row among those that the same request has already listed with a broader filter, but

@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.stores.sql.model.SqlValue;
@@ -10,6 +9,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -71,14 +71,18 @@ final class SchemaReader {
         (schema.isEmpty() ? "" : Queries.quoteName(connection, schema) + ".")
             + Queries.quoteName(connection, name);
     List<Table.Column> columns = readColumns(schema, name);
-Set<String> foldedColumns = new HashSet<>(server.listCaseInsensitiveColumns(connection, schema, name));
-columns.stream().filter(column -> column.typeName().equals("uuid")).forEach(column -> foldedColumns.add(column.name()));
-return new Table(
+    Set<String> foldedColumns =
+        new HashSet<>(server.listCaseInsensitiveColumns(connection, schema, name));
+    columns.stream()
+        .filter(column -> column.typeName().equals("uuid"))
+        .forEach(column -> foldedColumns.add(column.name()));
+    return new Table(
         toLowerCase(schema),
         toLowerCase(name),
         quotedName,
         toLowerCase(ambiguous ? schema + "." + name : name),
-        columns, readUniqueKeys(schema, name),
+        columns,
+        readUniqueKeys(schema, name),
         readForeignKeys(schema, name),
         server.isTransactional(connection, name),
         Set.copyOf(foldedColumns),

@@ -252,9 +252,13 @@ final class SeedDerivation {
     BoundScan target = write.getTarget();
     SqlResult result = write.getResult();
     Set<RowHistory> affected = new LinkedHashSet<>();
-// If a list of unique keys affected as many rows, each key has its row.
-List<BoundScan> alternatives = target.splitAlternatives();
-boolean onePerKey = alternatives.size() == result.updateCount() && result.rows().isEmpty() && target.table().uniqueKeys().stream().anyMatch(alternatives.get(0).getEqualities()::hasValues);
+    // If a list of unique keys affected as many rows, each key has its row.
+    List<BoundScan> alternatives = target.splitAlternatives();
+    boolean onePerKey =
+        alternatives.size() == result.updateCount()
+            && result.rows().isEmpty()
+            && target.table().uniqueKeys().stream()
+                .anyMatch(alternatives.get(0).getEqualities()::hasValues);
     for (int index = 0;
         index
             < Math.min(
@@ -273,7 +277,9 @@ boolean onePerKey = alternatives.size() == result.updateCount() && result.rows()
                         RowHistory.undoWrite(column, value, write, Timeline.Visibility.VISIBLE)));
       }
       BoundScan scan = onePerKey ? alternatives.get(index) : target;
-affected.add( state.observeRow( scan, scan.getEqualities().withDefaults(new Row(returned)), write, affected));
+      affected.add(
+          state.observeRow(
+              scan, scan.getEqualities().withDefaults(new Row(returned)), write, affected));
     }
     affected.forEach(row -> row.addWrite(write));
     state.addScans(write, write.isResultComplete() && !affected.isEmpty());

@@ -105,8 +105,8 @@ public final class SqlDriver implements StoreDriver {
   @Override
   public String getPattern(Resource key) {
     // Only a sandbox qualifies a table, if another schema has one of that name.
-String table = SqlKeys.getTable(key.key());
-return table.substring(table.lastIndexOf('.') + 1);
+    String table = SqlKeys.getTable(key.key());
+    return table.substring(table.lastIndexOf('.') + 1);
   }
 
   @Override

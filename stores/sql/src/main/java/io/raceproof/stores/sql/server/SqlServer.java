@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.Map;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.Closeable;
@@ -10,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 
 /** A private database server on loopback, which accepts {@link #USER} without a password. */

@@ -1,9 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import io.raceproof.stores.sql.model.TableScan;
-import io.raceproof.stores.sql.model.Execution;
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.protocol.codec.Bytes;
@@ -21,10 +17,12 @@ import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.UnknownRead;
+import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.TableScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -34,11 +32,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +46,10 @@ import org.jspecify.annotations.Nullable;
  * engine, so the server starts on the first {@link #prepareOperation}. Thread-safe.
  */
 final class SqlStore implements PrivateStore {
-  private static final Set<String> MYSQL_SYSTEM_DATABASES = Set.of("information_schema", "performance_schema", "mysql", "sys");
+  private static final Set<String> MYSQL_SYSTEM_DATABASES =
+      Set.of("information_schema", "performance_schema", "mysql", "sys");
 
-private final StoreEnvironment environment;
+  private final StoreEnvironment environment;
   private final int port;
   private final Map<String, Database> databases = new LinkedHashMap<>();
   private final Map<String, String> databasesByAlias = new HashMap<>();
@@ -105,15 +106,15 @@ private final StoreEnvironment environment;
         }
       }
       addDatabase(server, identity, recordedServer.schema());
-if (identity.dialect() == SqlDialect.MYSQL && operation.completion() == Completion.REPLIED) {
-for (Execution execution : BoundStatement.decodeExecutions(operation)) {
-for (TableScan scan : execution.model().scans()) {
-if (!MYSQL_SYSTEM_DATABASES.contains(scan.schema())) {
-addDatabase(server, execution.locateScan(scan, identity), "");
-}
-}
-}
-}
+      if (identity.dialect() == SqlDialect.MYSQL && operation.completion() == Completion.REPLIED) {
+        for (Execution execution : BoundStatement.decodeExecutions(operation)) {
+          for (TableScan scan : execution.model().scans()) {
+            if (!MYSQL_SYSTEM_DATABASES.contains(scan.schema())) {
+              addDatabase(server, execution.locateScan(scan, identity), "");
+            }
+          }
+        }
+      }
       if (!alias.isEmpty()) {
         runScripts(server, identity.database(), alias);
       }
@@ -130,15 +131,16 @@ addDatabase(server, execution.locateScan(scan, identity), "");
     }
   }
 
-  private void addDatabase(SqlServer target, SqlIdentity identity, String schema) throws IOException, SQLException {
-if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
-target.createDatabase(identity.database(), schema);
-runScripts(target, identity.database(), identity.database());
-databases.put(identity.database(), new Database(identity, target, databases::containsKey));
-}
-}
+  private void addDatabase(SqlServer target, SqlIdentity identity, String schema)
+      throws IOException, SQLException {
+    if (!identity.database().isEmpty() && !databases.containsKey(identity.database())) {
+      target.createDatabase(identity.database(), schema);
+      runScripts(target, identity.database(), identity.database());
+      databases.put(identity.database(), new Database(identity, target, databases::containsKey));
+    }
+  }
 
-/** A service that connected before its pooler's alias was known has a database of that name. */
+  /** A service that connected before its pooler's alias was known has a database of that name. */
   @Override
   public synchronized boolean isMisrouted(Operation recorded) {
     return databases.containsKey(
@@ -181,7 +183,16 @@ databases.put(identity.database(), new Database(identity, target, databases::con
   public synchronized Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
     for (Event event : events) {
       SqlIdentity connection = resolveAlias(event.operation());
-String error = scriptErrors.isEmpty() ? null : Stream.concat(Stream.of(connection), BoundStatement.decodeExecutions(event.operation()).stream().map(execution -> BoundStatement.locateExecution(execution, connection))).flatMap(location -> Stream.ofNullable(scriptErrors.get(location.database()))).findFirst().orElse(null);
+      String error =
+          scriptErrors.isEmpty()
+              ? null
+              : Stream.concat(
+                      Stream.of(connection),
+                      BoundStatement.decodeExecutions(event.operation()).stream()
+                          .map(execution -> BoundStatement.locateExecution(execution, connection)))
+                  .flatMap(location -> Stream.ofNullable(scriptErrors.get(location.database())))
+                  .findFirst()
+                  .orElse(null);
       // The failed statement may have created the constraint that makes the code correct.
       if (error != null && replayed.test(event)) {
         throw new SandboxException(
@@ -309,7 +320,14 @@ String error = scriptErrors.isEmpty() ? null : Stream.concat(Stream.of(connectio
     public List<Event> resolveAccesses(List<Event> runEvents) {
       Map<EventId, Set<Access>> accesses = new HashMap<>();
       // A commit may settle writes to several databases.
-forEachDatabase(seed -> seed.resolveAccesses(runEvents).forEach((id, own) -> accesses.computeIfAbsent(id, unused -> new LinkedHashSet<>()).addAll(own)));
+      forEachDatabase(
+          seed ->
+              seed.resolveAccesses(runEvents)
+                  .forEach(
+                      (id, own) ->
+                          accesses
+                              .computeIfAbsent(id, unused -> new LinkedHashSet<>())
+                              .addAll(own)));
       return runEvents.stream()
           .map(
               event ->

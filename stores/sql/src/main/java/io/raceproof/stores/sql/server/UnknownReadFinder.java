@@ -26,7 +26,7 @@ final class UnknownReadFinder {
 
   private static final Pattern TABLE_QUERY = Pattern.compile("(?i)\\bselect\\b.*\\bfrom\\b");
 
-private final Database database;
+  private final Database database;
   private final RecordedState state;
   private final List<BoundStatement> recorded;
   private final ConstraintCheck constraints;
@@ -111,8 +111,18 @@ private final Database database;
     boolean modeled =
         statement.getModel().kind() != Kind.UNPARSED
             && statement.scans().size() == statement.getModel().scans().size();
-    boolean hidesRows = !modeled && result.columns().isEmpty() && !result.isError() && !mayWrite(statement) && TABLE_QUERY.matcher(statement.execution().statement().template()).find();
-if (!hidesRows && knowledge .streamRepetitions(statement) .anyMatch(other -> other.getResult().equals(result))) { return; }
+    boolean hidesRows =
+        !modeled
+            && result.columns().isEmpty()
+            && !result.isError()
+            && !mayWrite(statement)
+            && TABLE_QUERY.matcher(statement.execution().statement().template()).find();
+    if (!hidesRows
+        && knowledge
+            .streamRepetitions(statement)
+            .anyMatch(other -> other.getResult().equals(result))) {
+      return;
+    }
     if (result.errorState().startsWith("42")) {
       addRead(
           statement,

@@ -36,7 +36,8 @@ class RowSpellingTest {
       code = 'GIFT' | UPDATE t SET n = 1 WHERE code = 'GIFT  '
       """)
   void writeConflictsWithTheQueryOfItsRow(String filter, String write) {
-    assertThat(listResources(write)).containsAnyElementsOf(listResources("SELECT n FROM t WHERE " + filter));
+    assertThat(listResources(write))
+        .containsAnyElementsOf(listResources("SELECT n FROM t WHERE " + filter));
     assertThat(unwatched).isEmpty();
   }
 
@@ -53,17 +54,29 @@ class RowSpellingTest {
   void writeThatNamesNoRowIsCounted() {
     listResources("UPDATE t SET n = 0 WHERE state = 'due' AND day <= 5");
 
-    assertThat(unwatched).singleElement().asString().startsWith("write without an identifying value");
+    assertThat(unwatched)
+        .singleElement()
+        .asString()
+        .startsWith("write without an identifying value");
   }
 
   private static String formatBulkUpdate(int keyCount) {
-    return IntStream.range(0, keyCount).mapToObj(Integer::toString).collect(Collectors.joining(", ", "UPDATE t SET n = 0 WHERE id IN (", ")"));
+    return IntStream.range(0, keyCount)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining(", ", "UPDATE t SET n = 0 WHERE id IN (", ")"));
   }
 
   /** Each statement has a classifier of its own, as in separate services. */
   private List<Resource> listResources(String sql) {
     SqlStatement statement = SqlTemplate.of(sql, SqlDialect.MYSQL).bindParameters(List.of());
-    Execution execution = new Execution(statement, StatementParser.parseTemplate(statement.template()), SqlResult.ofUpdateCount(1));
-    return new SqlClassifier("mysql://1/shop").classifyRequest(SqlRequest.Kind.AUTOCOMMIT, List.of(execution), unwatched::add).stream().map(Access::resource).toList();
+    Execution execution =
+        new Execution(
+            statement,
+            StatementParser.parseTemplate(statement.template()),
+            SqlResult.ofUpdateCount(1));
+    return new SqlClassifier("mysql://1/shop")
+        .classifyRequest(SqlRequest.Kind.AUTOCOMMIT, List.of(execution), unwatched::add).stream()
+            .map(Access::resource)
+            .toList();
   }
 }

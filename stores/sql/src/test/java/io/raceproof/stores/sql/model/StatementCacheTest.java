@@ -27,7 +27,8 @@ class StatementCacheTest {
     StatementCache cache = new StatementCache(Runnable::run, task -> {}, 1 << 20);
 
     assertThat(cache.getModel(createInsert(1000))).isNotDone();
-    assertThat(cache.getModel(UPDATE)).isCompletedWithValueMatching(model -> model.kind().isWrite());
+    assertThat(cache.getModel(UPDATE))
+        .isCompletedWithValueMatching(model -> model.kind().isWrite());
   }
 
   private static String createInsert(int rowCount) {
