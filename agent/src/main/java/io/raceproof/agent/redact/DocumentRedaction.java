@@ -136,8 +136,8 @@ final class DocumentRedaction implements DocumentVisitor {
     Edits edits = new Edits(text, start, end);
     int index = start;
     for (Range document : documents) {
-      edits.replaceRange(
-          index, document.start(), redactScalar(Sensitivity.NONE, text, index, document.start()));
+      int textEnd = document.start();
+      edits.replaceRange(index, textEnd, redactScalar(Sensitivity.NONE, text, index, textEnd));
       index = document.end();
       edits.replaceRange(
           document.start(), index, redactEmbedded(Sensitivity.NONE, text, document.start(), index));
