@@ -9,6 +9,7 @@
   an ordered pass that lags by the deadline, one window and the agent's hold. That pass is the same code on input in time order, so no rule needs a case for lateness.
   Only it judges missing writes on its keys. Flags on the copies prevent double counting, and `PublishedWitnesses` repeated witnesses.
   An access that is too late even for that pass lies in incomplete windows. If it is a check or the write after one, a bounded search of the unpruned writes gives it a finding.
+- **Failed attempt.** The first test for disorder looked only at a request's previous access, which could still be unpaired while the one before it was paired. Seeds 77 and 353 of 1,000 showed that.
 - **Rejected.** Delaying the only pass would add 21 s to every report. A watermark that waits for held requests and delayed emitters lets one of them delay all
   patterns. Inserting late accesses into the lists needs entries that pruning has unlinked, and a repair for each rule. Rebuilding a key at each late access is
   quadratic on a hot key with slow responses.

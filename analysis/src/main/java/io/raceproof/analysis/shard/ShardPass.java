@@ -158,8 +158,8 @@ final class ShardPass {
     linker.linkNewEntries();
     for (long index = fromIndex; index < log.getNextIndex(); index++) {
       hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
-      if (isOutOfOrder(index, Link.PREVIOUS_ON_KEY)
-          || isOutOfOrder(index, Link.PREVIOUS_IN_TRACE)) {
+      if (isOutOfOrder(index, log.getLink(index, Link.PREVIOUS_ON_KEY))
+          || isOutOfOrder(index, findPairedInTrace(index))) {
         markOutOfOrder(index);
       } else if (isOrderedPass() && continuesBacklog(index)) {
         log.setFlag(index, Flag.OUT_OF_ORDER);
@@ -175,9 +175,19 @@ final class ShardPass {
     }
   }
 
-  /** Whether the entry belongs before its predecessor, or in the lookahead of a paired one. */
-  private boolean isOutOfOrder(long index, Link link) {
-    long previousIndex = log.getLink(index, link);
+  /** Returns the trace's latest paired entry on the key, or the last one that is in reach. */
+  private long findPairedInTrace(long index) {
+    long previousIndex = log.getLink(index, Link.PREVIOUS_IN_TRACE);
+    for (int count = 1;
+        count < ParticipantCursor.MAX_NEIGHBOR_COUNT && previousIndex >= nextPairedIndex;
+        count++) {
+      previousIndex = log.getLink(previousIndex, Link.PREVIOUS_IN_TRACE);
+    }
+    return previousIndex;
+  }
+
+  /** Whether the entry belongs before an earlier arrival, or in its lookahead if that is paired. */
+  private boolean isOutOfOrder(long index, long previousIndex) {
     long lookaheadMicros =
         previousIndex < nextPairedIndex ? LOOKAHEAD_MICROS - ReorderBuffer.BUCKET_MICROS : 0;
     return previousIndex != NONE

@@ -43,9 +43,13 @@ class ArrivalOrderTest {
 
   private final AccessHistory history = new AccessHistory(256 << 20);
 
-  /** Returns the seeds below the system property {@code pruning.seedCount}. */
+  /**
+   * Returns the seeds below the system property {@code pruning.seedCount}, and two in which only
+   * the last of a request's three accesses is late.
+   */
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("pruning.seedCount", 40));
+    return LongStream.concat(
+        LongStream.of(77, 353), LongStream.range(0, Long.getLong("pruning.seedCount", 40)));
   }
 
   @ParameterizedTest
