@@ -34,7 +34,7 @@ public final class Loops {
    */
   public static boolean beginTimedWait() {
     Activation top = ThreadContext.getCurrent().top;
-    return top.iteration != null && top.iteration.job() != null
+    return (top.iteration != null && top.iteration.job() != null)
         ? top.iteration.job().pause()
         : top.getTask() != null;
   }
