@@ -66,7 +66,7 @@ final class RecordRewriter implements ValueRewriter {
   <T extends Record> T rewriteRecord(T root, Class<T> type) {
     Object rewritten = rewriteObject(root);
     // A summary may precede its value.
-    return type.cast(summaries.isEmpty() ? rewritten : rewriteObject(root));
+    return type.cast(Objects.requireNonNull(summaries.isEmpty() ? rewritten : rewriteObject(root)));
   }
 
   @Override
