@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class FlowDriver {
   private static final int MAX_TRIALS_IN_FLIGHT = 512;
   private static final int MAX_RECORDED_HARMS = 20;
+  private static final int MAX_HOT_ROW_TRIALS = 8;
   private static final Duration MAX_EXTENSION = Duration.ofSeconds(60);
 
   private final Flow flow;
@@ -62,7 +63,7 @@ final class FlowDriver {
     // Ids start from the clock, so that another run on a live fleet gets fresh entities.
     long firstId = System.currentTimeMillis() % 1_000_000_000 * 1000;
     if (scenario.pacing() == Scenario.Pacing.HOT_ROW) {
-      runTrial(new Trial(context, firstId, true, random));
+      runHotRowTrials(firstId, random);
     } else {
       paceTrials(firstId, random);
     }
@@ -71,6 +72,14 @@ final class FlowDriver {
         new FlowAudit.Counts(completedCount.get(), failedCount.get(), shedCount, harmCount.get()),
         harms.stream().sorted(Comparator.comparingLong(Harm::epochMillis)).toList(),
         firstFailure);
+  }
+
+  /** A trial races once, and on busy CPUs its requests may not overlap. Each has its own row. */
+  private void runHotRowTrials(long firstId, SplittableRandom random) {
+    long index = 0;
+    do {
+      runTrial(new Trial(context, firstId + index * Trial.ID_STRIDE, true, random));
+    } while (isHarmOutstanding() && failedCount.get() == 0 && ++index < MAX_HOT_ROW_TRIALS);
   }
 
   private void paceTrials(long firstId, SplittableRandom random) {
