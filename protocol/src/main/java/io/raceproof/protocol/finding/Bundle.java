@@ -16,10 +16,6 @@ public record Bundle(
     replicatedServices = Objects.requireNonNullElse(replicatedServices, List.of());
   }
 
-  public Bundle(Finding finding, Candidate candidate, Proof proof) {
-    this(finding, candidate, proof, List.of());
-  }
-
   public Bundle withCandidate(Candidate replacement) {
     return new Bundle(finding, replacement, proof, replicatedServices);
   }

@@ -145,7 +145,7 @@ public final class SandboxHost {
               bundle.candidate(),
               (candidate, readers) ->
                   new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE, readers)
-                      .rerunBundle(new Bundle(bundle.finding(), candidate, bundle.proof()))),
+                      .rerunBundle(bundle.withCandidate(candidate))),
           null);
     }
     if (request instanceof HostRequest.SetArchives archives) {

@@ -125,10 +125,7 @@ final class FindingRoutes {
         .header(
             "Content-Disposition",
             "attachment; filename=" + bundle.finding().id() + BundleFile.EXTENSION)
-        .result(
-            BundleFile.encodeBundle(
-                new Bundle(
-                    bundle.finding(), bundle.candidate(), bundle.proof().withoutStartupTraces())));
+        .result(BundleFile.encodeBundle(bundle.withProof(bundle.proof().withoutStartupTraces())));
   }
 
   private ShellCommands createCommands(Context context) {

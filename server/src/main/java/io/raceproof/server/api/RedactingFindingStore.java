@@ -45,7 +45,8 @@ public record RedactingFindingStore(FindingStore store, Supplier<Configuration> 
             maskFindings(List.of(bundle.finding())).get(0),
             bundle.candidate(),
             OutputRedactor.redactProof(
-                configuration.get().services(), bundle.candidate(), bundle.proof()));
+                configuration.get().services(), bundle.candidate(), bundle.proof()),
+            bundle.replicatedServices());
   }
 
   @Override

@@ -64,7 +64,11 @@ class RedactingFindingStoreTest {
                 .withState(FindingState.INCONCLUSIVE, "refused " + KEY),
             proof);
     Bundle bundle =
-        new Bundle(detail.finding(), SampleReports.createCandidate(1, "Stock_1234"), proof);
+        new Bundle(
+            detail.finding(),
+            SampleReports.createCandidate(1, "Stock_1234"),
+            proof,
+            List.of("shop"));
     FindingStore stored =
         (FindingStore)
             Proxy.newProxyInstance(
@@ -76,6 +80,7 @@ class RedactingFindingStoreTest {
         new RedactingFindingStore(
             stored, () -> new Configuration(CATALOG, Declarations.NONE, List.of()));
 
+    assertThat(store.getBundle("rp-1").replicatedServices()).containsExactly("shop");
     for (Object served : List.of(store.getFinding("rp-1"), store.getBundle("rp-1"))) {
       assertThat(new String(Json.encodeValue(served), UTF_8))
           .contains("POST gateway.test:443/v1?k=", "Stock_1234 ended at 9", "refused ***")
