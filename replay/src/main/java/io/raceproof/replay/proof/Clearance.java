@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The processes still do at the end what they did at the start.
  *   <li>Each actor succeeded, wrote the contested key and caused its effects, as in production.
  *   <li>If production showed an anomaly, one run has all that work together.
+ *   <li>A read that was stale in production is stale in some run.
+ *   <li>The actors' checks do not select disjoint parts of the contested key.
  * </ul>
  *
  * <p>Not thread-safe.
@@ -111,13 +113,16 @@ final class Clearance {
             runner.execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor))).run());
       }
     }
-    return coverage
-        .findUnrepeatedWork(evidence)
-        .or(
-            () ->
-                options.goal().explainsAnomaly()
-                    ? coverage.findUnexplainedAnomaly(runs)
-                    : Optional.empty());
+    return coverage.findUnrepeatedWork(evidence).or(this::findUntestedConflict);
+  }
+
+  private Optional<Verdict.Inconclusive> findUntestedConflict() {
+    if (options.goal().explainsAnomaly()) {
+      return coverage.findUnexplainedAnomaly(runs).or(() -> coverage.findDisjointChecks(runs));
+    }
+    return options.isFirstSearch() && context.plan().actors().size() == 2
+        ? coverage.findUnexplainedStaleRead(runs)
+        : Optional.empty();
   }
 
   /** An earlier job may have left the memory that stops an actor. */

@@ -274,6 +274,11 @@ final class Exploration {
       return goal.rerunProof == null;
     }
 
+    /** Whether the search has the recorded build, requests and start values. */
+    boolean isFirstSearch() {
+      return recordedBuild() && goal.limit == null && provenSchedule == null;
+    }
+
     Options withLimit(CheckedCounter.Limit limit) {
       return new Options(
           readers,

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,12 +83,74 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
                         work.stream().allMatch(each -> each.isRepeatedIn(run))
                             && (!overlapped || haveSharedBasis(run)))
         ? Optional.empty()
-        : Optional.of(
+        : Optional.of(createExclusionDoubt());
+  }
+
+  /**
+   * Finds two updates from one value that none of {@code runs} repeats. A read from a lagging
+   * replica follows the write that it lacks, so its times show no anomaly.
+   */
+  Optional<Verdict.Inconclusive> findUnexplainedStaleRead(List<Run> runs) {
+    return haveSharedBasis(
+                plan.eventsByActor().get(0), plan.eventsByActor().get(1), (read, write) -> false)
+            && !hasInterveningWriter()
+            && runs.stream().noneMatch(this::haveSharedBasis)
+        ? Optional.of(createExclusionDoubt())
+        : Optional.empty();
+  }
+
+  /**
+   * Finds a check whose arguments select a part of the contested key, as a range of dates does, if
+   * the actors' parts are disjoint. Pairs whose parts overlap have the same witness class, so this
+   * pair does not stand for them.
+   */
+  Optional<Verdict.Inconclusive> findDisjointChecks(List<Run> runs) {
+    List<Event> checks =
+        plan.eventsByActor().stream()
+            .flatMap(events -> findUpdate(events).stream())
+            .map(Update::read)
+            .toList();
+    boolean disjoint =
+        checks.size() == 2
+            && checks.get(0).site().equals(checks.get(1).site())
+            && collectResources(checks.get(0)).equals(collectResources(checks.get(1)))
+            && !checks.get(0).operation().request().equals(checks.get(1).operation().request())
+            && plan.listActors().stream().allMatch(actor -> countCheckResults(runs, actor) == 1);
+    return disjoint
+        ? Optional.of(
             new Verdict.Inconclusive(
-                "In production both requests acted on "
+                "Both requests check and then write "
                     + plan.contested().key()
-                    + " without seeing each other, but in the sandbox one of them always waits or stops earlier",
-                "check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run"));
+                    + " without waiting for each other, but their arguments select different data, so the replay does not test requests whose data overlaps",
+                "wait for a replay of such requests, or make the check and the write atomic"))
+        : Optional.empty();
+  }
+
+  private long countCheckResults(List<Run> runs, int actor) {
+    return runs.stream()
+        .flatMap(run -> findUpdate(listEvents(run, actor)).stream())
+        .map(update -> update.read.operation().response())
+        .distinct()
+        .count();
+  }
+
+  private static Set<Resource> collectResources(Event event) {
+    return event.accesses().stream().map(Access::resource).collect(Collectors.toSet());
+  }
+
+  private static List<Event> listEvents(Run run, int actor) {
+    return run.steps().stream()
+        .filter(step -> step.actorIndex() == actor)
+        .map(RunStep::event)
+        .toList();
+  }
+
+  private Verdict.Inconclusive createExclusionDoubt() {
+    return new Verdict.Inconclusive(
+        "In production both requests acted on "
+            + plan.contested().key()
+            + " without seeing each other, but in the sandbox one of them always waits or stops earlier",
+        "look for a lock that fails to exclude in production or a read from a lagging replica, and check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run");
   }
 
   /** Whether {@code repetition} lacks recorded work that {@code original} has. */
@@ -103,15 +164,9 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
 
   private boolean haveSharedBasis(Run run) {
     List<Event> events = run.streamEvents().toList();
-    IntFunction<List<Event>> eventsOf =
-        actor ->
-            run.steps().stream()
-                .filter(step -> step.actorIndex() == actor)
-                .map(RunStep::event)
-                .toList();
     return haveSharedBasis(
-        eventsOf.apply(0),
-        eventsOf.apply(1),
+        listEvents(run, 0),
+        listEvents(run, 1),
         (read, write) -> events.indexOf(read) < events.indexOf(write));
   }
 

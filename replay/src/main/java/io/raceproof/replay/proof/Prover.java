@@ -317,9 +317,13 @@ public final class Prover {
         lastHarmfulSchedule = exploration.getHarmfulSchedule();
         lastLimit = limit;
       }
+      // A workflow checks in an earlier trace than it writes, so its witness has no anomaly.
+      boolean sharesCheck =
+          options.goal().explainsAnomaly()
+              || (options.isFirstSearch() && !plan.actors().followUps().isEmpty());
       Optional<CheckedCounter.Limit> untested =
           verdict instanceof Verdict.Refuted
-                  && options.goal().explainsAnomaly()
+                  && sharesCheck
                   && counter.isPresent()
               ? counter.get().findLimit(context)
               : Optional.empty();
