@@ -115,7 +115,7 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
             && checks.get(0).site().equals(checks.get(1).site())
             && collectResources(checks.get(0)).equals(collectResources(checks.get(1)))
             && !checks.get(0).operation().request().equals(checks.get(1).operation().request())
-            && plan.listActors().stream().allMatch(actor -> countCheckResults(runs, actor) == 1);
+            && plan.listActors().stream().allMatch(actor -> countCheckResults(runs, actor, checks.get(actor)) == 1);
     return disjoint
         ? Optional.of(
             new Verdict.Inconclusive(
@@ -126,10 +126,15 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
         : Optional.empty();
   }
 
-  private long countCheckResults(List<Run> runs, int actor) {
+  private static long countCheckResults(List<Run> runs, int actor, Event check) {
     return runs.stream()
-        .flatMap(run -> findUpdate(listEvents(run, actor)).stream())
-        .map(update -> update.read.operation().response())
+        .flatMap(run -> listEvents(run, actor).stream())
+        .filter(
+            event ->
+                event.site().equals(check.site())
+                    && !event.accesses().isEmpty()
+                    && event.accesses().stream().noneMatch(access -> access.type().isWrite()))
+        .map(event -> event.operation().response())
         .distinct()
         .count();
   }

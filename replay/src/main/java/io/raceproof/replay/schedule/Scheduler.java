@@ -1,5 +1,6 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -22,7 +23,11 @@ import java.util.function.IntUnaryOperator;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
-  private static final int MAX_MOVE_COUNT = 2000;
+  /** Ends a run that polls for ever. The recorded operations do not count toward it. */
+  private static final int MAX_EXTRA_MOVE_COUNT = 2000;
+
+  /** A call takes one move to send and one to answer. */
+  private static final int MOVES_PER_EVENT = 2;
 
   private Scheduler() {}
 
@@ -81,6 +86,11 @@ public final class Scheduler {
                 });
   }
 
+  static int getMaxMoveCount(ReplayPlan plan) {
+    return MAX_EXTRA_MOVE_COUNT
+        + MOVES_PER_EVENT * plan.eventsByActor().stream().mapToInt(List::size).sum();
+  }
+
   private static RunLog createLog(RunContext context) {
     return new RunLog(context.plan().actors(), context.counterparts());
   }
@@ -135,9 +145,9 @@ public final class Scheduler {
                         .noneMatch(
                             each -> each.actor() == actor || each.actor() == RunStep.SHARED_ACTOR))
             .forEach(idleActors::add);
-        if (moveCount == MAX_MOVE_COUNT) {
+        if (moveCount == getMaxMoveCount(context.plan())) {
           throw new SandboxException(
-              "A run did not end within " + MAX_MOVE_COUNT + " steps",
+              "A run did not end within " + moveCount + " steps",
               "add what the requests wait for to the catalog");
         }
         finder.addSelection(move.get(), moves);

@@ -1,5 +1,8 @@
 package io.raceproof.replay.stub;
 
+import java.util.HashSet;
+import java.util.function.Predicate;
+import io.raceproof.replay.redact.SecretArguments;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
@@ -30,16 +33,16 @@ public final class StubReplies {
       ReplayPlan plan, Event call, Optional<Event> counterpart, Set<String> allocatedIds) {
     List<Event> examples = listExamples(plan, call);
     CallArguments arguments = CallArguments.of(call, allocatedIds);
-    Set<String> noisyNames = plan.argumentNoise().getNoisyNames(call);
-    List<Event> equivalents =
-        examples.stream()
-            .filter(
-                example ->
-                    arguments.matches(
-                        CallArguments.of(
-                            example, Events.findAllocatedIds(streamWorkflow(plan, example))),
-                        noisyNames))
-            .toList();
+    Set<String> ignoredNames = new HashSet<>(plan.argumentNoise().getNoisyNames(call));
+    Predicate<Event> equivalent =
+        example ->
+            arguments.matches(
+                CallArguments.of(example, Events.findAllocatedIds(streamWorkflow(plan, example))),
+                ignoredNames);
+    if (examples.stream().noneMatch(equivalent)) {
+      ignoredNames.addAll(SecretArguments.collectNames(call, examples, plan.recording()));
+    }
+    List<Event> equivalents = examples.stream().filter(equivalent).toList();
     // In another build, the same call comes from another site.
     Optional<Event> own =
         counterpart

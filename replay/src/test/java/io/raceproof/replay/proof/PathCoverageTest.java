@@ -60,6 +60,54 @@ class PathCoverageTest {
         .isPresent();
   }
 
+  @Test
+  void aReadThatFollowsTheWriteItLacksMustBeStaleInSomeRun() {
+    TraceBuilder first = createSale(1, "stock:7");
+    PathCoverage lagging = createCoverage(first, createLateSale(1));
+    Run serial = createRun(first, createLateSale(0));
+
+    assertThat(lagging.findUnexplainedStaleRead(List.of(serial))).isPresent();
+    assertThat(lagging.findUnexplainedStaleRead(List.of(createRun(first, createLateSale(1)))))
+        .isEmpty();
+    assertThat(createCoverage(first, createLateSale(0)).findUnexplainedStaleRead(List.of(serial)))
+        .isEmpty();
+  }
+
+  @Test
+  void checksOfDisjointRangesDoNotStandForOverlappingOnes() {
+    TraceBuilder first = createBooking(1, 10, 0);
+    TraceBuilder second = createBooking(2, 20, 0);
+    PathCoverage ranges = createCoverage(first, second);
+    Run unaware = createRun(first, second);
+    Run aware = createRun(first, createBooking(2, 20, 1));
+    Run refused =
+        createRun(first, new TraceBuilder(2, 100, 140).addRedis(110, "ZCOUNT room:7 20 22 -> 1"));
+
+    assertThat(ranges.findDisjointChecks(List.of(unaware))).isPresent();
+    assertThat(ranges.findDisjointChecks(List.of(unaware, aware))).isEmpty();
+    assertThat(ranges.findDisjointChecks(List.of(unaware, refused))).isEmpty();
+    assertThat(
+            coverage.findDisjointChecks(
+                List.of(createRun(createSale(1, "stock:7"), createSale(2, "stock:7")))))
+        .isEmpty();
+  }
+
+  private static PathCoverage createCoverage(TraceBuilder first, TraceBuilder second) {
+    return new PathCoverage(TraceBuilder.planPair(first, second, Declarations.NONE), null);
+  }
+
+  private static TraceBuilder createBooking(long traceId, int firstDay, int bookingCount) {
+    return new TraceBuilder(traceId, 100, 140)
+        .addRedis(110, "ZCOUNT room:7 %d %d -> %d".formatted(firstDay, firstDay + 2, bookingCount))
+        .addRedis(120, "ZADD room:7 %d guest -> 1".formatted(firstDay));
+  }
+
+  private static TraceBuilder createLateSale(long stock) {
+    return new TraceBuilder(2, 100, 240)
+        .addAccess(200, AccessType.READ, "stock:7", stock)
+        .addAccess(220, AccessType.WRITE, "stock:7", stock - 1);
+  }
+
   private static TraceBuilder createRefusal(long traceId) {
     return new TraceBuilder(traceId, 100, 140).addAccess(110, AccessType.READ, "stock:7", 1);
   }

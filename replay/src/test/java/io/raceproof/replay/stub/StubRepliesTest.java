@@ -2,6 +2,7 @@ package io.raceproof.replay.stub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -58,6 +59,28 @@ class StubRepliesTest {
   @Test
   void hasNoReplyToOtherArguments() {
     assertThat(findReply("sku=9")).isEmpty();
+  }
+
+  @Test
+  void takesAConstantTokenForTheSecretThatTheSandboxSends() {
+    TraceBuilder own = createQuote(1, "sku=7&api_key=tok3nOfTheRealKey");
+    Event recorded = own.getLastEvent();
+    ReplayPlan redacted =
+        TraceBuilder.planPair(
+            own.addAccess(130, AccessType.WRITE, "price", 1),
+            createQuote(2, "sku=8&api_key=tok3nOfTheRealKey")
+                .setExchange("/pay?api_key=tok3nOfAClientKey", "ok")
+                .addAccess(131, AccessType.WRITE, "price", 2),
+            Declarations.NONE);
+    Function<String, Optional<StubReplies.Reply>> replies =
+        query ->
+            StubReplies.findReply(
+                redacted, createQuote(1, query).getLastEvent(), Optional.of(recorded), Set.of());
+
+    assertThat(replies.apply("sku=7&api_key=s3cretOfTheCatalog"))
+        .contains(new StubReplies.Reply(recorded, false));
+    assertThat(replies.apply("sku=9&api_key=s3cretOfTheCatalog")).isEmpty();
+    assertThat(replies.apply("sku=7&api_key=tok3nOfAClientKey")).isEmpty();
   }
 
   private Optional<StubReplies.Reply> findReply(String query) {
