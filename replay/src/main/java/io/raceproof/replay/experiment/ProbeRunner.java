@@ -145,8 +145,7 @@ final class ProbeRunner {
     Substitution substitution = new Substitution(probe.substitutions());
     boolean reader = readerTraces.containsKey(probe.traceId());
     List<Trace> traces =
-        Stream.concat(
-                readerTraces.values().stream(), context.plan().recording().listTraces().stream())
+        mergeTraces(readerTraces, context.plan().recording().listTraces())
             .map(
                 trace ->
                     new Trace(
@@ -179,6 +178,17 @@ final class ProbeRunner {
                         access ->
                             patterns.contains(
                                 StoreDrivers.getPattern(substitution.applyTo(access.resource())))));
+  }
+
+  /** An event that was borrowed from a reader's example must not replace that whole trace. */
+  static Stream<Trace> mergeTraces(Map<Long, Trace> readersById, List<Trace> recorded) {
+    return Stream.concat(
+        readersById.values().stream(),
+        recorded.stream()
+            .filter(
+                trace ->
+                    trace.findRootEntry().isPresent()
+                        || !readersById.containsKey(trace.traceId())));
   }
 
   /** A reader's example may be days old, so it is first moved to the time of the actors. */

@@ -115,7 +115,8 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
             && checks.get(0).site().equals(checks.get(1).site())
             && collectResources(checks.get(0)).equals(collectResources(checks.get(1)))
             && !checks.get(0).operation().request().equals(checks.get(1).operation().request())
-            && plan.listActors().stream().allMatch(actor -> countCheckResults(runs, actor, checks.get(actor)) == 1);
+            && plan.listActors().stream()
+                .allMatch(actor -> countCheckResults(runs, actor, checks.get(actor)) == 1);
     return disjoint
         ? Optional.of(
             new Verdict.Inconclusive(

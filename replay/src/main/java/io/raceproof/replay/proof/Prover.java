@@ -322,9 +322,7 @@ public final class Prover {
           options.goal().explainsAnomaly()
               || (options.isFirstSearch() && !plan.actors().followUps().isEmpty());
       Optional<CheckedCounter.Limit> untested =
-          verdict instanceof Verdict.Refuted
-                  && sharesCheck
-                  && counter.isPresent()
+          verdict instanceof Verdict.Refuted && sharesCheck && counter.isPresent()
               ? counter.get().findLimit(context)
               : Optional.empty();
       return untested.map(value -> explorePlan(plan, options.withLimit(value))).orElse(verdict);

@@ -1,6 +1,5 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -9,6 +8,7 @@ import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;

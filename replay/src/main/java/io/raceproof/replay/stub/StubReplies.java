@@ -1,8 +1,5 @@
 package io.raceproof.replay.stub;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
-import io.raceproof.replay.redact.SecretArguments;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
@@ -14,9 +11,12 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.redact.SecretArguments;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers stubbed calls from the recording. */

@@ -2,7 +2,6 @@ package io.raceproof.replay.stub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -10,6 +9,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class StubRepliesTest {

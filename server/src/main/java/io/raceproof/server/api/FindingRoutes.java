@@ -9,6 +9,7 @@ import io.javalin.http.HttpStatus;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.concurrent.ConcurrencyLimit;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.FindingKind;
@@ -16,7 +17,10 @@ import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.witness.ReaderExamples;
+import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.report.FindingListText;
@@ -28,6 +32,7 @@ import io.raceproof.server.ui.FindingDetailPage;
 import io.raceproof.server.ui.FindingListPage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Findings, as JSON, reports, bundles and web pages. */
@@ -35,6 +40,7 @@ final class FindingRoutes {
   private final ConcurrencyLimit exports = new ConcurrencyLimit("exports", 2);
   private final FindingStore findings;
   private final StatusSource status;
+  private final ReaderSource readers;
   private final @Nullable Path configurationFile;
   private final @Nullable Path credentialsDirectory;
 
@@ -44,6 +50,7 @@ final class FindingRoutes {
     findings =
         new RedactingFindingStore(
             backend.getLeader(FindingStore.class), backend.configuration()::getConfiguration);
+    readers = backend.readers();
     status = backend.getLeader(StatusSource.class);
   }
 
@@ -56,7 +63,7 @@ final class FindingRoutes {
         "/api/v1/findings/{id}/startup-calls",
         context ->
             ApiServer.sendJson(
-                context, findings.getBundle(context.pathParam("id")).proof().listStartupCalls()),
+                context, listStartupCalls(findings.getBundle(context.pathParam("id")), readers)),
         Permission.ADMINISTER);
     routes.post(
         "/api/v1/findings/{id}/retry",
@@ -107,6 +114,26 @@ final class FindingRoutes {
                 .renderReport(findings.getFinding(context.pathParam("id")), createCommands(context))
                 .getBytes(UTF_8))
         .contentType(format.getContentType());
+  }
+
+  /** A fix may be a setting, so a fixed report gets the current replies, as its rerun did. */
+  static List<ReaderExamples> listStartupCalls(Bundle bundle, ReaderSource readers)
+      throws IOException {
+    List<ReaderExamples> proven = bundle.proof().listStartupCalls();
+    if (bundle.finding().state() != FindingState.FIXED) {
+      return proven;
+    }
+    try {
+      return proven.stream()
+          .map(
+              calls -> {
+                List<Trace> current = readers.findReaders(calls.keys());
+                return current.isEmpty() ? calls : new ReaderExamples(calls.keys(), current);
+              })
+          .toList();
+    } catch (SandboxException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   private void deleteFinding(Context context) throws IOException {
