@@ -23,11 +23,7 @@ import java.util.function.IntUnaryOperator;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
-  /** Ends a run that polls for ever. The recorded operations do not count toward it. */
-  private static final int MAX_EXTRA_MOVE_COUNT = 2000;
-
-  /** A call takes one move to send and one to answer. */
-  private static final int MOVES_PER_EVENT = 2;
+  private static final int MAX_MOVE_COUNT = 2000;
 
   private Scheduler() {}
 
@@ -86,9 +82,16 @@ public final class Scheduler {
                 });
   }
 
-  static int getMaxMoveCount(ReplayPlan plan) {
-    return MAX_EXTRA_MOVE_COUNT
-        + MOVES_PER_EVENT * plan.eventsByActor().stream().mapToInt(List::size).sum();
+  static SandboxException createMoveLimitFailure(ReplayPlan plan) {
+    int eventCount = plan.eventsByActor().stream().mapToInt(List::size).sum();
+    return eventCount < MAX_MOVE_COUNT
+        ? new SandboxException(
+            "A run did not end within " + MAX_MOVE_COUNT + " steps",
+            "add what the requests wait for to the catalog")
+        : new SandboxException(
+            "The requests have %d recorded events, but a run is limited to %d steps"
+                .formatted(eventCount, MAX_MOVE_COUNT),
+            "let the race occur in requests with fewer operations, or review it manually");
   }
 
   private static RunLog createLog(RunContext context) {
@@ -145,10 +148,8 @@ public final class Scheduler {
                         .noneMatch(
                             each -> each.actor() == actor || each.actor() == RunStep.SHARED_ACTOR))
             .forEach(idleActors::add);
-        if (moveCount == getMaxMoveCount(context.plan())) {
-          throw new SandboxException(
-              "A run did not end within " + moveCount + " steps",
-              "add what the requests wait for to the catalog");
+        if (moveCount == MAX_MOVE_COUNT) {
+          throw createMoveLimitFailure(context.plan());
         }
         finder.addSelection(move.get(), moves);
         List<Integer> operationCounts =

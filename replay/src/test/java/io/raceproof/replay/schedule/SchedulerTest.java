@@ -11,11 +11,11 @@ class SchedulerTest {
   private static final int READ_COUNT = 1100;
 
   @Test
-  void moveLimitExceedsTheRecordedOperations() {
+  void moveLimitFailureNamesARecordingThatExceedsTheLimit() {
     assertThat(
-            Scheduler.getMaxMoveCount(
+            Scheduler.createMoveLimitFailure(
                 TraceBuilder.planPair(createRequest(1), createRequest(2), Declarations.NONE)))
-        .isGreaterThan(2 * READ_COUNT);
+        .hasMessageContaining("2204 recorded events, but a run is limited to 2000 steps");
   }
 
   private static TraceBuilder createRequest(long traceId) {
