@@ -71,11 +71,18 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                                 .getLaboratory()
                                 .findReaders(comparison.findConcreteKey(cell))
                                 .stream()
-                                .allMatch(this::isOwnEndpoint));
+                                .allMatch(reader -> isOwnEndpoint(reader) || !readsElements(reader)));
     return unread
         ? violation.withDoubt(
             "no other code reads that", Remedies.declareCell(comparison, violation.cells().get(0)))
         : violation;
+  }
+
+  /** Adding an element tells only whether that one was there. */
+  private static boolean readsElements(Reader reader) {
+    return reader.trace().events().stream()
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(access -> access.type() == AccessType.READ || access.type() == AccessType.UPDATE);
   }
 
   private boolean isOwnEndpoint(Reader reader) {

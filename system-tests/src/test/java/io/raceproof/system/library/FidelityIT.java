@@ -1,0 +1,80 @@
+package io.raceproof.system.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.state.FlagScenarios;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.system.ServiceFixture;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+
+/** A sandbox whose service lacks a flag that production has set neither reports nor clears. */
+class FidelityIT extends ServiceFixture {
+  private static final List<String> SCENARIOS = List.of("watched", "unwatched");
+
+  private final int redisPort = servicePort + 1;
+  private final HttpClient client = HttpClient.newHttpClient();
+  private int nextId = 1000;
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of("-cp", CLASS_PATH, FlagScenarios.class.getName(), redisPort, servicePort);
+  }
+
+  @Test
+  void leavesBothScenariosUndecided() throws IOException {
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    waitForPort(redisPort);
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort, 0)) {
+      redis.set(FlagScenarios.FLAG, "on");
+    }
+    startService(writeConfiguration("cluster", Map.of()));
+
+    awaitWhileRunning()
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () -> {
+              sendRequestPairs();
+              assertThat(
+                      listFindings()
+                          .valueStream()
+                          .filter(
+                              finding ->
+                                  finding.path("reason").asText().contains("does not repeat"))
+                          .map(FidelityIT::getScenario))
+                  .containsAll(SCENARIOS);
+            });
+    assertThat(listFindings().valueStream().map(finding -> finding.required("state").asText()))
+        .doesNotContain("confirmed");
+  }
+
+  private void sendRequestPairs() {
+    int id = nextId++;
+    List<CompletableFuture<HttpResponse<Void>>> responses =
+        SCENARIOS.stream()
+            .map(
+                scenario ->
+                    URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
+            .map(
+                uri ->
+                    HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
+            .flatMap(request -> Stream.of(request, request))
+            .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .toList();
+    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(204);
+  }
+
+  private static String getScenario(JsonNode finding) {
+    return finding.required("resources").path(0).asText().split(":", 2)[0];
+  }
+}
