@@ -77,6 +77,19 @@ final class SplitScenarios {
                   }
                   return "ok";
                 }),
+        ModelScenario.createTwin("a cursor passes its end, which refuses like the end itself")
+            .withPages(false)
+            .withValue("offset:b1", 200)
+            .withRequests(
+                "/claim?batch=b1&count=100&user=",
+                USERS,
+                (client, user) -> {
+                  if (client.getNumber("offset:b1") >= 300 || client.increment("offset:b1", 100) > 300) {
+                    return "done";
+                  }
+                  client.set("claim:" + user, "b1");
+                  return "claimed";
+                }),
         ModelScenario.createTwin("two settlements share the open items")
             .withValue("item:i1", "open")
             .withValue("item:i2", "open")

@@ -106,6 +106,17 @@ public record AbandonedWrites(Comparison comparison) {
         && !comparison.getObserver().dependsOnClock(comparison.getSuspect().getSubject(), cell);
   }
 
+  /**
+   * Whether the number already refuses {@code actor} at its value in {@code reference}, and no
+   * reader tells the suspect run's value from that one, as with a cursor past its end.
+   */
+  private boolean isUnobservedOvershoot(Cell cell, int actor, Observation reference) {
+    return Refusal.listAll(comparison).stream()
+            .anyMatch(refusal -> refusal.actor() == actor && refusal.listCheckedCells().contains(cell) && refusal.dependsOn(List.of(cell)))
+        && new Probes(comparison).findObserver(cell, reference).isEmpty()
+        && new Decisions(comparison).findChangedDecision(List.of(cell)).isEmpty();
+  }
+
   private Optional<Violation> judgeCell(Cell cell, int actor) {
     Observation without =
         comparison.listReferences().stream()
@@ -153,6 +164,7 @@ public record AbandonedWrites(Comparison comparison) {
         .map(
             decision ->
                 (results.carriesAmount(cell, actor) || paysFixedPrice(cell, actor))
+                        && !isUnobservedOvershoot(cell, actor, without)
                         && new Healing(comparison).findRepair(cell).isEmpty()
                     ? violation.withConsequence(decision)
                     : doubtful);

@@ -239,6 +239,48 @@ abstract class ConstraintContract extends SeedingContract {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          reserved = reserved - 1 WHERE id = 7 AND reserved > 0 | true
+          reserved = reserved + 1 WHERE id = 7 AND reserved < 2 | true
+          reserved = reserved + 1 WHERE id = 7 AND reserved < quantity | true
+          reserved = reserved - abs(1) WHERE id = 7 AND reserved > 0 | true
+          quantity = quantity - 3 WHERE id = 7 | true
+          quantity = quantity + 3 WHERE id = 7 | false
+          reserved = reserved + 1 WHERE id = 7 AND reserved > 0 | false
+          reserved = reserved - 1 WHERE id = 7 | false
+          """)
+  void guardOnAnUnknownCounterHoldsOnlyAsFarAsRecorded(String clauses, boolean guarded) throws Exception {
+    String update = "UPDATE stock SET " + clauses;
+    List<Event> recorded = recordRequest(production, update);
+
+    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, update))).isEmpty();
+    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, update, update)))
+        .hasSize(guarded ? 1 : 0)
+        .allMatch(read -> read.placeholders().isEmpty());
+  }
+
+  @Test
+  void guardThatProductionPassedTwiceOrOnAKnownValueRaisesNoDoubt() throws Exception {
+    String update = "UPDATE stock SET quantity = quantity - 1 WHERE id = 8 AND quantity > 0";
+    for (String first : List.of(update, "SELECT quantity FROM stock WHERE id = 8")) {
+      assertThat(deriveSeed(recordRequest(production, first, update)).findUnknownReads(recordRequest(sandbox, update, update))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status, false", "*, true"})
+  void unrecordedQueryOfOnlyUnknownValuesIsNotSampled(String columns, boolean sampled) throws Exception {
+    List<Event> recorded = recordRequest(production, "SELECT amount FROM orders WHERE id = 1001");
+
+    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, "SELECT " + columns + " FROM orders WHERE id = 1001")))
+        .singleElement()
+        .matches(read -> read.placeholders().isEmpty() != sampled);
+  }
+
   private void executeOnBoth(List<String> statements) throws SQLException {
     execute(production, statements.toArray(String[]::new));
     execute(sandbox, statements.toArray(String[]::new));

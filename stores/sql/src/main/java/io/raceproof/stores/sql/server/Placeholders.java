@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 final class Placeholders {
   /**
    * Keeps a guard such as {@code quantity >= 2} satisfied in every order of the recorded writes.
+   * {@link GuardedCounters} finds the writes that use more of it than production did.
    */
   private static final BigDecimal MARGIN = BigDecimal.valueOf(1000);
 

@@ -32,6 +32,7 @@ final class UnknownReadFinder {
   private final ConstraintCheck constraints;
   private final RowKnowledge knowledge;
   private final HiddenRows hiddenRows;
+  private final GuardedCounters counters;
   private final List<UnknownRead> reads = new ArrayList<>();
   private Timeline runTimeline = new Timeline(List.of());
 
@@ -41,6 +42,7 @@ final class UnknownReadFinder {
     this.recorded = recorded;
     knowledge = new RowKnowledge(database, state, recorded);
     hiddenRows = new HiddenRows(database, state, knowledge);
+    counters = new GuardedCounters(state, recorded, knowledge);
     constraints = new ConstraintCheck(database, recorded, state.getReplayedStatements());
   }
 
@@ -57,6 +59,7 @@ final class UnknownReadFinder {
         if (statement.getModel().kind().isWrite() && !statement.scans().isEmpty()) {
           checkConstraints(statement);
           if (statement.getResult().hasAffectedRows()) {
+            checkCounters(statement);
             knowledge.addWrite(statement);
           }
         } else if (mayWrite(statement)) {
@@ -263,6 +266,12 @@ final class UnknownReadFinder {
         .ifPresent(reason -> addSchemaDoubt(write, reason));
   }
 
+  private void checkCounters(BoundStatement write) {
+    counters
+        .findUnknownLimit(write, runTimeline)
+        .ifPresent(column -> addUnknownRows(write, write.getTarget(), "column " + column + " of", List.of(), mayBeNewColumn(write.getTarget().table(), column)));
+  }
+
   private void addSchemaDoubt(BoundStatement write, String reason) {
     addRead(write, "", reason, describeRemedy(write, "a current dump of the schema"));
   }
@@ -314,7 +323,7 @@ final class UnknownReadFinder {
           statement,
           scan,
           "column " + cells.get(0).column() + " of",
-          placeholders.size() == cells.size() ? placeholders : List.of(),
+          placeholders.size() == cells.size() && !readsOnlyUnknownValues(statement, scan, cells) ? placeholders : List.of(),
           cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())));
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
@@ -359,6 +368,20 @@ final class UnknownReadFinder {
             .filter(write -> runTimeline.getVisibility(write, query) == Timeline.Visibility.VISIBLE)
             .flatMap(write -> write.listInsertedRows().stream())
             .anyMatch(scan::mayMatch);
+  }
+
+  /**
+   * Whether production never sent {@code query}, and it selects nothing but unknown {@code cells}.
+   * The code then asks for just those values, and may compare them with one that no sample has.
+   */
+  private boolean readsOnlyUnknownValues(BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
+    List<String> columns = cells.stream().map(RowKnowledge.UnknownCell::column).toList();
+    return query.getModel().kind() == Kind.SELECT
+        && query.scans().size() == 1
+        && !query.getModel().traits().contains(StatementModel.Trait.LOCKING)
+        && knowledge.streamRepetitions(query).findAny().isEmpty()
+        && columns.containsAll(scan.scan().valueColumns())
+        && !scan.table().getRowKey().containsAll(columns);
   }
 
   private boolean mayBeNewColumn(Table table, String column) {
