@@ -90,6 +90,22 @@ final class SplitScenarios {
                   client.set("claim:" + user, "b1");
                   return "claimed";
                 }),
+        ModelScenario.createTwin("results of a pure function share one expiring string")
+            .withPages(false)
+            .withValue("brief:squares:t1", "1=1")
+            .withRequests(
+                "/square?table=t1&number=",
+                List.of("12", "15"),
+                (client, number) -> {
+                  String entry = number + "=" + Long.parseLong(number) * Long.parseLong(number);
+                  String entries = client.get("brief:squares:t1");
+                  if (!entries.contains(entry)) {
+                    client.set("brief:squares:t1", entries + " " + entry);
+                  }
+                  return entry;
+                }),
+        addTouches(ModelScenario.createTwin("a keep-alive ignores a version conflict"), 0),
+        addTouches(ModelScenario.createBug("a credit ignores a version conflict", Harm.LOST_UPDATE), 1),
         ModelScenario.createTwin("two settlements share the open items")
             .withValue("item:i1", "open")
             .withValue("item:i2", "open")
@@ -132,6 +148,26 @@ final class SplitScenarios {
                     "");
               }
               return "lines=" + lineCount;
+            });
+  }
+
+  private static ModelScenario addTouches(ModelScenario scenario, int credit) {
+    return scenario
+        .withValue("session:s1#version", 3)
+        .withValue("session:s1#points", 20)
+        .withRequests(
+            "/touch?session=",
+            List.of("s1", "s1"),
+            (client, session) -> {
+              long version = client.getNumber("session:s1#version");
+              long points = client.getNumber("session:s1#points");
+              if (client.compareAndSet("session:s1#version", version, version + 1)) {
+                client.set("session:s1#seen", client.readClock());
+                if (credit != 0) {
+                  client.set("session:s1#points", points + credit);
+                }
+              }
+              return "ok";
             });
   }
 

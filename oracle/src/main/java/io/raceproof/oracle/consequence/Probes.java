@@ -14,6 +14,7 @@ import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
@@ -117,6 +118,40 @@ public record Probes(Comparison comparison) {
 
   public boolean hasProbe(Cell cell) {
     return !listOwnProbes(cell).isEmpty() || !listReaders(cell).isEmpty();
+  }
+
+  /** Whether other code reads the key of {@code cell}, as opposed to only adding to it. */
+  public boolean hasContentReader(Cell cell) {
+    return listReaders(cell).stream()
+        .flatMap(reader -> reader.trace().events().stream())
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(access -> access.type() == AccessType.READ || access.type() == AccessType.UPDATE);
+  }
+
+  /**
+   * Whether other code uses what the actors stored in the key of {@code cell}, and all such code
+   * answers, calls and writes as it does after one serial order.
+   */
+  public boolean isIgnoredByReaders(Cell cell) {
+    if (hasUnboundReader(cell)) {
+      return false;
+    }
+    List<BoundProbe> probes = listProbes(cell);
+    return probes.stream().anyMatch(probe -> !probe.own && actsOtherwise(probe, comparison.getSeed()))
+        && comparison.streamFullRuns().anyMatch(serial -> probes.stream().noneMatch(probe -> actsOtherwise(probe, serial)));
+  }
+
+  /** The keys in which the suspect run already differs from {@code reference} do not count. */
+  private boolean actsOtherwise(BoundProbe probe, Observation reference) {
+    Set<Resource> differingKeys =
+        comparison.getSuspect().listDifferences(reference).stream().filter(Cell::isState).map(Cell::getKey).collect(Collectors.toSet());
+    return haveOtherResults(
+        probe,
+        comparison.getSuspect().toExperiment(),
+        reference.toExperiment(),
+        (actual, expected) ->
+            haveOtherAnswers(actual, expected)
+                || actual.listDifferences(expected).stream().anyMatch(other -> !differingKeys.contains(other.getKey())));
   }
 
   /** Whether a job or a consumer is known to read keys like {@code key}. */

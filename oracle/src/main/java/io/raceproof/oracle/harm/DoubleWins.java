@@ -4,6 +4,7 @@ import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.consequence.Probes;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.StateEdit;
@@ -57,39 +58,25 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   }
 
   /**
-   * A silent check may keep a minimum, as of a pool of codes. One more generated element then shows
-   * a harm only to a reader.
+   * A silent check may only save work or keep a minimum, as of a pool of codes. One more element
+   * then shows a harm only to a reader.
    */
   private Violation doubtUnreadSurplus(Violation violation) {
-    boolean unread =
-        !areCompeting()
-            && violation.cells().stream()
-                .allMatch(
-                    cell ->
-                        Tokens.NOISE.equals(cell.element())
-                            && comparison
-                                .getLaboratory()
-                                .findReaders(comparison.findConcreteKey(cell))
-                                .stream()
-                                .allMatch(reader -> isOwnEndpoint(reader) || !readsElements(reader)));
-    return unread
-        ? violation.withDoubt(
-            "no other code reads that", Remedies.declareCell(comparison, violation.cells().get(0)))
+    Probes probes = new Probes(comparison);
+    List<Cell> cells = violation.cells();
+    String remedy = Remedies.declareCell(comparison, cells.get(0));
+    if (comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
+        && cells.stream().allMatch(cell -> isGeneratedElement(cell) && !probes.hasContentReader(cell))) {
+      return violation.withDoubt("no other code reads that", remedy);
+    }
+    return cells.stream().allMatch(cell -> cell.element() != null && probes.isIgnoredByReaders(cell))
+        ? violation.withDoubt("every known reader acts as after a serial order", remedy)
         : violation;
   }
 
-  /** Adding an element tells only whether that one was there. */
-  private static boolean readsElements(Reader reader) {
-    return reader.trace().events().stream()
-        .flatMap(event -> event.accesses().stream())
-        .anyMatch(access -> access.type() == AccessType.READ || access.type() == AccessType.UPDATE);
-  }
-
-  private boolean isOwnEndpoint(Reader reader) {
-    return comparison
-        .streamActors()
-        .map(actor -> comparison.getSoloBehavior(actor).findRoot().map(Event::site))
-        .anyMatch(reader.trace().findRootEntry().map(Event::site)::equals);
+  /** A set's member is a field, and a list's entry is an element. */
+  private static boolean isGeneratedElement(Cell cell) {
+    return cell.element() != null && (Tokens.NOISE.equals(cell.element()) || Tokens.NOISE.equals(cell.resource().field()));
   }
 
   /**

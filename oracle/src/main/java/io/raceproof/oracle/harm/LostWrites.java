@@ -5,11 +5,13 @@ import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Decisions;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -191,14 +193,18 @@ public record LostWrites(Comparison comparison) {
               .anyMatch(edge -> edge.getActor() == victim && graph.isStale(edge.source()))) {
         List<Edge> ordered =
             edges.stream().sorted(Comparator.comparing(edge -> edge.getActor() != victim)).toList();
-        return Optional.of(
+        Violation violation =
             new Violation(
                 Violation.Kind.DROPPED_UPDATE,
                 lost,
                 ordered,
                 Phrases.describeStaleRead(ordered)
                     + " and reports success although its own change is not applied, so "
-                    + ending));
+                    + ending);
+        return Optional.of(
+            losesOnlyVersion(victim, lost)
+                ? violation.withDoubt("that may be the version of a time that the other request has also renewed", Remedies.declareCell(comparison, lost.get(0)))
+                : violation);
       }
     }
     return Optional.empty();
@@ -320,6 +326,21 @@ public record LostWrites(Comparison comparison) {
         && cells.stream()
             .allMatch(cell -> comparison.getSoloRun(0).agreesOn(cell, comparison.getSoloRun(1)))
         && !Refusal.listEscaped(comparison).isEmpty();
+  }
+
+  /**
+   * Whether {@code victim} only stores the time in a record and adds one to a number beside it that
+   * decides nothing, as a keep-alive under optimistic locking does.
+   */
+  private boolean losesOnlyVersion(int victim, List<Cell> lost) {
+    Observation alone = comparison.getSoloRun(victim);
+    Cell version = lost.get(0);
+    List<Cell> others = alone.listDifferences(comparison.getSeed()).stream().filter(cell -> !cell.equals(version)).toList();
+    return lost.size() == 1
+        && alone.findNumber(version).flatMap(after -> comparison.getSeed().findNumber(version).map(after::subtract)).filter(step -> step.compareTo(BigDecimal.ONE) == 0).isPresent()
+        && !others.isEmpty()
+        && others.stream().allMatch(cell -> cell.getKey().equals(version.getKey()) && comparison.getObserver().dependsOnClock(alone.getSubject(), cell))
+        && new Decisions(comparison).findDependentDecision(lost).isEmpty();
   }
 
   /** A removal cannot be discarded by a later one. */

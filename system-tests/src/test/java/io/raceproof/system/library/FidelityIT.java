@@ -50,7 +50,7 @@ class FidelityIT extends ServiceFixture {
                           .valueStream()
                           .filter(
                               finding ->
-                                  finding.path("reason").asText().contains("does not repeat"))
+                                  finding.required("state").asText().equals("inconclusive") && finding.path("reason").asText().contains("settings"))
                           .map(FidelityIT::getScenario))
                   .containsAll(SCENARIOS);
             });
