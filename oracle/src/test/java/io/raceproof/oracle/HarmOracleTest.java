@@ -111,16 +111,20 @@ class HarmOracleTest {
               }
               return "ok";
             });
-    ModelLaboratory laboratory = new ModelLaboratory(Map.of(), List.of(ingestion, ingestion), false);
+    ModelLaboratory laboratory =
+        new ModelLaboratory(Map.of(), List.of(ingestion, ingestion), false);
     laboratory.setPage(
         "events:a17",
         client -> {
-          Stream<String> events = Stream.of(String.valueOf(client.get("events:a17")).split(",", -1));
+          Stream<String> events =
+              Stream.of(String.valueOf(client.get("events:a17")).split(",", -1));
           return (readerMerges ? events.distinct() : events).toList().toString();
         });
-    HarmOracle oracle = new HarmOracle(laboratory.createTrial(false), Declarations.NONE, laboratory);
+    HarmOracle oracle =
+        new HarmOracle(laboratory.createTrial(false), Declarations.NONE, laboratory);
 
-    List<Judgment> judgments = laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
+    List<Judgment> judgments =
+        laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
 
     assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance))
         .as("%s", judgments)

@@ -84,7 +84,8 @@ final class SplitScenarios {
                 "/claim?batch=b1&count=100&user=",
                 USERS,
                 (client, user) -> {
-                  if (client.getNumber("offset:b1") >= 300 || client.increment("offset:b1", 100) > 300) {
+                  if (client.getNumber("offset:b1") >= 300
+                      || client.increment("offset:b1", 100) > 300) {
                     return "done";
                   }
                   client.set("claim:" + user, "b1");
@@ -105,7 +106,8 @@ final class SplitScenarios {
                   return entry;
                 }),
         addTouches(ModelScenario.createTwin("a keep-alive ignores a version conflict"), 0),
-        addTouches(ModelScenario.createBug("a credit ignores a version conflict", Harm.LOST_UPDATE), 1),
+        addTouches(
+            ModelScenario.createBug("a credit ignores a version conflict", Harm.LOST_UPDATE), 1),
         ModelScenario.createTwin("two settlements share the open items")
             .withValue("item:i1", "open")
             .withValue("item:i2", "open")

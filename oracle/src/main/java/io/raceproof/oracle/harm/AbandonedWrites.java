@@ -112,7 +112,11 @@ public record AbandonedWrites(Comparison comparison) {
    */
   private boolean isUnobservedOvershoot(Cell cell, int actor, Observation reference) {
     return Refusal.listAll(comparison).stream()
-            .anyMatch(refusal -> refusal.actor() == actor && refusal.listCheckedCells().contains(cell) && refusal.dependsOn(List.of(cell)))
+            .anyMatch(
+                refusal ->
+                    refusal.actor() == actor
+                        && refusal.listCheckedCells().contains(cell)
+                        && refusal.dependsOn(List.of(cell)))
         && new Probes(comparison).findObserver(cell, reference).isEmpty()
         && new Decisions(comparison).findChangedDecision(List.of(cell)).isEmpty();
   }

@@ -6,7 +6,6 @@ import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.consequence.Probes;
 import io.raceproof.oracle.experiment.Experiment;
-import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
@@ -18,7 +17,6 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
@@ -66,17 +64,20 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
     List<Cell> cells = violation.cells();
     String remedy = Remedies.declareCell(comparison, cells.get(0));
     if (comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
-        && cells.stream().allMatch(cell -> isGeneratedElement(cell) && !probes.hasContentReader(cell))) {
+        && cells.stream()
+            .allMatch(cell -> isGeneratedElement(cell) && !probes.hasContentReader(cell))) {
       return violation.withDoubt("no other code reads that", remedy);
     }
-    return cells.stream().allMatch(cell -> cell.element() != null && probes.isIgnoredByReaders(cell))
+    return cells.stream()
+            .allMatch(cell -> cell.element() != null && probes.isIgnoredByReaders(cell))
         ? violation.withDoubt("every known reader acts as after a serial order", remedy)
         : violation;
   }
 
   /** A set's member is a field, and a list's entry is an element. */
   private static boolean isGeneratedElement(Cell cell) {
-    return cell.element() != null && (Tokens.NOISE.equals(cell.element()) || Tokens.NOISE.equals(cell.resource().field()));
+    return cell.element() != null
+        && (Tokens.NOISE.equals(cell.element()) || Tokens.NOISE.equals(cell.resource().field()));
   }
 
   /**

@@ -203,7 +203,9 @@ public record LostWrites(Comparison comparison) {
                     + ending);
         return Optional.of(
             losesOnlyVersion(victim, lost)
-                ? violation.withDoubt("that may be the version of a time that the other request has also renewed", Remedies.declareCell(comparison, lost.get(0)))
+                ? violation.withDoubt(
+                    "that may be the version of a time that the other request has also renewed",
+                    Remedies.declareCell(comparison, lost.get(0)))
                 : violation);
       }
     }
@@ -335,11 +337,22 @@ public record LostWrites(Comparison comparison) {
   private boolean losesOnlyVersion(int victim, List<Cell> lost) {
     Observation alone = comparison.getSoloRun(victim);
     Cell version = lost.get(0);
-    List<Cell> others = alone.listDifferences(comparison.getSeed()).stream().filter(cell -> !cell.equals(version)).toList();
+    List<Cell> others =
+        alone.listDifferences(comparison.getSeed()).stream()
+            .filter(cell -> !cell.equals(version))
+            .toList();
     return lost.size() == 1
-        && alone.findNumber(version).flatMap(after -> comparison.getSeed().findNumber(version).map(after::subtract)).filter(step -> step.compareTo(BigDecimal.ONE) == 0).isPresent()
+        && alone
+            .findNumber(version)
+            .flatMap(after -> comparison.getSeed().findNumber(version).map(after::subtract))
+            .filter(step -> step.compareTo(BigDecimal.ONE) == 0)
+            .isPresent()
         && !others.isEmpty()
-        && others.stream().allMatch(cell -> cell.getKey().equals(version.getKey()) && comparison.getObserver().dependsOnClock(alone.getSubject(), cell))
+        && others.stream()
+            .allMatch(
+                cell ->
+                    cell.getKey().equals(version.getKey())
+                        && comparison.getObserver().dependsOnClock(alone.getSubject(), cell))
         && new Decisions(comparison).findDependentDecision(lost).isEmpty();
   }
 

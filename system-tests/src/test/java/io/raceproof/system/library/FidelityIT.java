@@ -50,7 +50,8 @@ class FidelityIT extends ServiceFixture {
                           .valueStream()
                           .filter(
                               finding ->
-                                  finding.required("state").asText().equals("inconclusive") && finding.path("reason").asText().contains("settings"))
+                                  finding.required("state").asText().equals("inconclusive")
+                                      && finding.path("reason").asText().contains("settings"))
                           .map(FidelityIT::getScenario))
                   .containsAll(SCENARIOS);
             });

@@ -253,7 +253,8 @@ abstract class ConstraintContract extends SeedingContract {
           reserved = reserved + 1 WHERE id = 7 AND reserved > 0 | false
           reserved = reserved - 1 WHERE id = 7 | false
           """)
-  void guardOnAnUnknownCounterHoldsOnlyAsFarAsRecorded(String clauses, boolean guarded) throws Exception {
+  void guardOnAnUnknownCounterHoldsOnlyAsFarAsRecorded(String clauses, boolean guarded)
+      throws Exception {
     String update = "UPDATE stock SET " + clauses;
     List<Event> recorded = recordRequest(production, update);
 
@@ -267,16 +268,23 @@ abstract class ConstraintContract extends SeedingContract {
   void guardThatProductionPassedTwiceOrOnAKnownValueRaisesNoDoubt() throws Exception {
     String update = "UPDATE stock SET quantity = quantity - 1 WHERE id = 8 AND quantity > 0";
     for (String first : List.of(update, "SELECT quantity FROM stock WHERE id = 8")) {
-      assertThat(deriveSeed(recordRequest(production, first, update)).findUnknownReads(recordRequest(sandbox, update, update))).isEmpty();
+      assertThat(
+              deriveSeed(recordRequest(production, first, update))
+                  .findUnknownReads(recordRequest(sandbox, update, update)))
+          .isEmpty();
     }
   }
 
   @ParameterizedTest
   @CsvSource({"status, false", "*, true"})
-  void unrecordedQueryOfOnlyUnknownValuesIsNotSampled(String columns, boolean sampled) throws Exception {
+  void unrecordedQueryOfOnlyUnknownValuesIsNotSampled(String columns, boolean sampled)
+      throws Exception {
     List<Event> recorded = recordRequest(production, "SELECT amount FROM orders WHERE id = 1001");
 
-    assertThat(deriveSeed(recorded).findUnknownReads(recordRequest(sandbox, "SELECT " + columns + " FROM orders WHERE id = 1001")))
+    assertThat(
+            deriveSeed(recorded)
+                .findUnknownReads(
+                    recordRequest(sandbox, "SELECT " + columns + " FROM orders WHERE id = 1001")))
         .singleElement()
         .matches(read -> read.placeholders().isEmpty() != sampled);
   }

@@ -61,7 +61,9 @@ final class GuardedCounters {
             .allMatch(reached -> offset.compareTo(reached) == direction);
   }
 
-  /** Returns the columns of the filters and constraints that may refuse this change of a counter. */
+  /**
+   * Returns the columns of the filters and constraints that may refuse this change of a counter.
+   */
   private static Set<String> collectGuardColumns(BoundStatement write, Table.Column counter) {
     BoundScan target = write.getTarget();
     int direction = findAmount(write, counter).map(BigDecimal::signum).orElse(0);
@@ -77,7 +79,8 @@ final class GuardedCounters {
     if (!target.scan().exact() && target.scan().filterColumns().contains(counter.name())) {
       columns.add(counter.name());
       target.scan().filterColumns().stream()
-          .filter(name -> target.conditions().stream().map(Condition::column).noneMatch(name::equals))
+          .filter(
+              name -> target.conditions().stream().map(Condition::column).noneMatch(name::equals))
           .forEach(columns::add);
     }
     for (String constraint : counter.constraints()) {
@@ -103,8 +106,10 @@ final class GuardedCounters {
   private static boolean mayRefuse(String constraint, String column, int direction) {
     String name = "[`\"]?\\b" + Pattern.quote(column) + "\\b[`\"]?";
     String safeBound = "(?i)(^|\\(|\\band )" + name + (direction > 0 ? " ?>" : " ?<(?!>)");
+    // MariaDB shows a column's constraint after the column's definition.
+    String expression = constraint.replaceFirst("^.*? CHECK ", "");
     return direction == 0
-        || Pattern.compile("(?i)" + name).matcher(constraint.replaceAll(safeBound, "")).find();
+        || Pattern.compile("(?i)" + name).matcher(expression.replaceAll(safeBound, "")).find();
   }
 
   private static Optional<BigDecimal> findAmount(BoundStatement write, Table.Column column) {

@@ -269,7 +269,14 @@ final class UnknownReadFinder {
   private void checkCounters(BoundStatement write) {
     counters
         .findUnknownLimit(write, runTimeline)
-        .ifPresent(column -> addUnknownRows(write, write.getTarget(), "column " + column + " of", List.of(), mayBeNewColumn(write.getTarget().table(), column)));
+        .ifPresent(
+            column ->
+                addUnknownRows(
+                    write,
+                    write.getTarget(),
+                    "column " + column + " of",
+                    List.of(),
+                    mayBeNewColumn(write.getTarget().table(), column)));
   }
 
   private void addSchemaDoubt(BoundStatement write, String reason) {
@@ -323,7 +330,9 @@ final class UnknownReadFinder {
           statement,
           scan,
           "column " + cells.get(0).column() + " of",
-          placeholders.size() == cells.size() && !readsOnlyUnknownValues(statement, scan, cells) ? placeholders : List.of(),
+          placeholders.size() == cells.size() && !readsOnlyUnknownValues(statement, scan, cells)
+              ? placeholders
+              : List.of(),
           cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())));
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
@@ -374,7 +383,8 @@ final class UnknownReadFinder {
    * Whether production never sent {@code query}, and it selects nothing but unknown {@code cells}.
    * The code then asks for just those values, and may compare them with one that no sample has.
    */
-  private boolean readsOnlyUnknownValues(BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
+  private boolean readsOnlyUnknownValues(
+      BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
     List<String> columns = cells.stream().map(RowKnowledge.UnknownCell::column).toList();
     return query.getModel().kind() == Kind.SELECT
         && query.scans().size() == 1
