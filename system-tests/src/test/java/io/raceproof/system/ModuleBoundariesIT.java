@@ -1,5 +1,7 @@
 package io.raceproof.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleNameEndingWith;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,7 +102,13 @@ class ModuleBoundariesIT {
                   .whereLayer(module.getKey())
                   .mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
     }
-    architecture.check(CLASSES);
+    // A sandbox's output is redacted by the code that redacts production's events.
+    architecture
+        .ignoreDependency(
+            resideInAPackage("io.raceproof.replay.redact"),
+            resideInAPackage("io.raceproof.agent.redact")
+                .or(simpleNameEndingWith("OperationScanner")))
+        .check(CLASSES);
   }
 
   @Test

@@ -76,7 +76,7 @@ class ApiServerTest {
                 HttpResponse.BodyHandlers.ofByteArray())
             .body();
     assertThat(BundleFile.decodeBundle(bundle).proof())
-        .isEqualTo(SampleReports.createProof("stock:7"));
+        .isEqualTo(SampleReports.createProof("stock:7").markRedacted());
     assertThat(BundleFile.decodeBundle(bundle).candidate())
         .isEqualTo(SampleReports.createCandidate(1, "stock:7"));
   }
@@ -128,7 +128,7 @@ class ApiServerTest {
 
     Files.writeString(
         files.getFile(bundle), sendRequest(node.createRequest(path + "/startup-calls")).body());
-    assertThat(files.restoreCalls(bundle).proof()).isEqualTo(proof);
+    assertThat(files.restoreCalls(bundle).proof()).isEqualTo(proof.markRedacted());
   }
 
   @Test
