@@ -81,6 +81,7 @@ final class TraceClosure {
     witness = separation.witness();
     eventsByTrace.clear();
     eventsByMessage.clear();
+    byteCount = 0;
     for (Event event : separation.events()) {
       if (eventsByTrace
               .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())

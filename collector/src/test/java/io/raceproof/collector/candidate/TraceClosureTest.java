@@ -99,6 +99,16 @@ class TraceClosureTest {
     assertThat(workflow.listOmissions()).isEmpty();
   }
 
+  @Test
+  void countsAnEventsBytesOnceAcrossLookups() {
+    addMessage(PUBLISHER_ID, EventKind.COMMAND, "publisher", MESSAGE_ID);
+    long byteCount = closure.getByteCount();
+
+    closure.addEvents(List.of());
+
+    assertThat(closure.getByteCount()).isPositive().isEqualTo(byteCount);
+  }
+
   private void addMessage(long traceId, EventKind kind, String service, long messageId) {
     closure.addEvents(List.of(createEvent(traceId, 0, kind, service, messageId)));
   }
