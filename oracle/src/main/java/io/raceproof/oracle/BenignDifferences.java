@@ -8,6 +8,7 @@ import io.raceproof.oracle.consequence.Repair;
 import io.raceproof.oracle.harm.DoubleWins;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.harm.TimedLimits;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WorkCounts;
 import io.raceproof.oracle.outcome.Cell;
@@ -37,9 +38,10 @@ final class BenignDifferences {
 
   private final Context context;
   private final List<String> reasons = new ArrayList<>();
+  private final Set<Resource> repairedKeys = new HashSet<>();
 
   /** The differences that were removed because they prove no harm, though they may be one. */
-  private final List<Judgment.Undecided> doubts = new ArrayList<>();
+  private final Map<Cell, Judgment.Undecided> doubts = new LinkedHashMap<>();
 
   BenignDifferences(Context context) {
     this.context = context;
@@ -115,7 +117,7 @@ final class BenignDifferences {
   }
 
   private void addDoubt(Comparison comparison, Cell cell, String objection) {
-    doubts.add(
+    doubts.putIfAbsent(cell,
         new Judgment.Undecided(
             Phrases.describeEnding(comparison, List.of(cell)) + ", and " + objection,
             Remedies.declareCell(comparison, cell)));
@@ -142,6 +144,7 @@ final class BenignDifferences {
               : Optional.empty();
       if (repair.isPresent()) {
         reasons.add(repair.get().description());
+        repairedKeys.add(cell.getKey());
         if (repair.get().objection() != null) {
           addDoubt(
               comparison,
@@ -154,11 +157,30 @@ final class BenignDifferences {
     return false;
   }
 
+  private void removeLimitState(Comparison comparison, TimedLimits limits) {
+    reasons.add(0, "Both requests pass a limit that expires within max_staleness");
+    comparison.removeDifferences(limits::isLimitState);
+    doubts.keySet().removeIf(limits::isLimitState);
+    limits
+        .streamOverwrittenCells()
+        .filter(cell -> !repairedKeys.contains(cell.getKey()))
+        .findFirst()
+        .ifPresent(
+            cell ->
+                doubts.putIfAbsent(
+                    cell,
+                    new Judgment.Undecided(
+                        "Both requests pass a limit that expires, but "
+                            + Phrases.describeCell(cell)
+                            + " keeps the change of only one",
+                        Remedies.declareHarmless(comparison, cell))));
+  }
+
   /** Judges a run in which no evidence confirms a harm. */
   Judgment judgeRemainder(Comparison comparison) {
     DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
     if (wins.isLimitedInTime() && wins.isAnswered()) {
-      return new Judgment.Benign("Both requests pass a limit that expires within max_staleness");
+      removeLimitState(comparison, new TimedLimits(wins));
     }
     Observation nearest = comparison.findNearestReference();
     List<Cell> cells = comparison.listDifferences(nearest);
@@ -189,7 +211,7 @@ final class BenignDifferences {
           Remedies.declareCell(comparison, cell));
     }
     if (!doubts.isEmpty()) {
-      return doubts.get(0);
+      return doubts.values().iterator().next();
     }
     if (reasons.isEmpty()
         && wins.isAnswered()

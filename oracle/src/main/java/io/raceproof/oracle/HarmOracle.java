@@ -24,6 +24,7 @@ import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
 import io.raceproof.oracle.harm.SplitClaims;
 import io.raceproof.oracle.harm.SupersededRecords;
+import io.raceproof.oracle.harm.TimedLimits;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
@@ -257,7 +258,8 @@ public final class HarmOracle {
                 wins.findViolation()
                     .or(new DerivedWrites(comparison)::findDuplicateAllocation)
                     .or(new LostWrites(comparison)::findViolation)
-                    .or(new WriteCycles(comparison)::findViolation)
+                    .or(new TimedLimits(wins)::findViolation)
+.or(new WriteCycles(comparison)::findViolation)
                     .or(new DerivedWrites(comparison)::findViolation)
                     .or(new SupersededRecords(comparison)::findViolation))
         .or(() -> findDecisiveDifference(comparison, wins))
@@ -282,7 +284,7 @@ public final class HarmOracle {
 
   /** Any difference is a harm if it is declared to matter, or changes what a probe decides. */
   private Optional<Violation> findDecisiveDifference(Comparison comparison, DoubleWins wins) {
-    if (comparison.matchesReference() || wins.isLimitedInTime()) {
+    if (comparison.matchesReference()) {
       return Optional.empty();
     }
     List<Cell> business = comparison.findEvidence(context::isBusiness);
@@ -296,6 +298,7 @@ public final class HarmOracle {
     if (business.isEmpty()
         && (cells.isEmpty()
             || !clear
+|| wins.isLimitedInTime()
             || comparison.streamActors().noneMatch(graph::hasStaleRead))) {
       return Optional.empty();
     }

@@ -6,6 +6,7 @@ import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.harm.UnappliedAmounts;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Leaf;
@@ -48,7 +49,8 @@ record HiddenDifferences(Comparison raw, Prover prover) {
         .or(this::findSharedAnswer)
         .or(this::findLostReordering)
         .or(this::findDivergedCopy)
-        .or(this::findSecondGrant);
+        .or(this::findSecondGrant)
+        .or(() -> new UnappliedAmounts(raw).findViolation().map(prover::judgeViolation));
   }
 
   /** A third party may have accepted a call that it did not answer with a success. */

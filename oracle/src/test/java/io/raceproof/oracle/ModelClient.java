@@ -47,6 +47,7 @@ final class ModelClient {
   private int replyIndex;
   private int replyLimit;
   private boolean finished;
+  private long clockOffsetMillis;
 
   ModelClient(
       int actor,
@@ -61,6 +62,10 @@ final class ModelClient {
     this.request = request;
     this.store = store;
     this.steps = steps;
+  }
+
+  void advanceClock(long millis) {
+    clockOffsetMillis += millis;
   }
 
   boolean isFinished() {
@@ -92,6 +97,7 @@ final class ModelClient {
   /** Returns a time that differs between actors and between attempts. */
   long readClock() {
     return CLOCK_MILLIS
+        + clockOffsetMillis
         + requestIndex * 100L
         + replyIndex
         + (perturbation == Perturbation.NONE ? 0 : 1111);

@@ -156,6 +156,7 @@ final class ModelLaboratory implements Laboratory {
     int requestIndex = (int) probe.traceId() - 1;
     ModelClient client =
         new ModelClient(0, requestIndex, requests.get(requestIndex), store, steps, perturbation);
+    client.advanceClock(probe.delay().toMillis());
     while (!client.isFinished()) {
       client.runStep();
     }
