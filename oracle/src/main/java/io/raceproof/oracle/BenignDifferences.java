@@ -117,7 +117,8 @@ final class BenignDifferences {
   }
 
   private void addDoubt(Comparison comparison, Cell cell, String objection) {
-    doubts.putIfAbsent(cell,
+    doubts.putIfAbsent(
+        cell,
         new Judgment.Undecided(
             Phrases.describeEnding(comparison, List.of(cell)) + ", and " + objection,
             Remedies.declareCell(comparison, cell)));

@@ -259,7 +259,7 @@ public final class HarmOracle {
                     .or(new DerivedWrites(comparison)::findDuplicateAllocation)
                     .or(new LostWrites(comparison)::findViolation)
                     .or(new TimedLimits(wins)::findViolation)
-.or(new WriteCycles(comparison)::findViolation)
+                    .or(new WriteCycles(comparison)::findViolation)
                     .or(new DerivedWrites(comparison)::findViolation)
                     .or(new SupersededRecords(comparison)::findViolation))
         .or(() -> findDecisiveDifference(comparison, wins))
@@ -298,7 +298,7 @@ public final class HarmOracle {
     if (business.isEmpty()
         && (cells.isEmpty()
             || !clear
-|| wins.isLimitedInTime()
+            || wins.isLimitedInTime()
             || comparison.streamActors().noneMatch(graph::hasStaleRead))) {
       return Optional.empty();
     }

@@ -19,21 +19,28 @@ class HiddenAmountTest {
         createGuardedSale(List.of("u1", "u1"), "reserved"),
         ModelScenario.createTwin("a clamped debit reports the amount of a stale read")
             .withValue("wallet:w1", 100)
-            .withRequests("/debit?wallet=w1&amount=", List.of("70", "80"),
+            .withRequests(
+                "/debit?wallet=w1&amount=",
+                List.of("70", "80"),
                 (client, amount) -> {
                   long applied = Math.min(Long.parseLong(amount), client.getNumber("wallet:w1"));
-                  client.evaluate("wallet:w1", "debit", balance -> Long.toString(Math.max(0, Long.parseLong(balance) - applied)));
+                  client.evaluate(
+                      "wallet:w1",
+                      "debit",
+                      balance -> Long.toString(Math.max(0, Long.parseLong(balance) - applied)));
                   return "applied=" + applied;
                 }),
         ModelScenario.createTwin("a payout clears a deposit")
             .withValue("wallet:w1", 100)
-            .withRequest("/payout?wallet=w1",
+            .withRequest(
+                "/payout?wallet=w1",
                 client -> {
                   long balance = client.getNumber("wallet:w1");
                   client.set("wallet:w1", 0);
                   return "paid=" + balance;
                 })
-            .withRequest("/deposit?wallet=w1",
+            .withRequest(
+                "/deposit?wallet=w1",
                 client -> {
                   client.increment("wallet:w1", 80);
                   return "deposited";
@@ -49,7 +56,9 @@ class HiddenAmountTest {
         createGuardedSale(List.of("u1", "u2"), "try again"),
         ModelScenario.createTwin("a numeric flag is cleared twice")
             .withValue("active:a1", 1)
-            .withRequests("/close?account=", List.of("a1", "a1"),
+            .withRequests(
+                "/close?account=",
+                List.of("a1", "a1"),
                 (client, account) -> {
                   if (client.getNumber("active:a1") == 0) {
                     return "closed=0";
@@ -59,7 +68,9 @@ class HiddenAmountTest {
                 }),
         ModelScenario.createTwin("a repeated request is acknowledged and applied once")
             .withValue("wallet:w1", 100)
-            .withRequests("/pay?wallet=w1&order=", List.of("o1", "o1"),
+            .withRequests(
+                "/pay?wallet=w1&order=",
+                List.of("o1", "o1"),
                 (client, order) -> {
                   if (client.getNumber("wallet:w1") < 30 || client.get("paid:o1") != null) {
                     return "refused";
@@ -71,7 +82,9 @@ class HiddenAmountTest {
                 }),
         ModelScenario.createTwin("a repeated request for the last unit is applied once")
             .withValue("stock:s1", 1)
-            .withRequests("/reserve?sku=s1&order=", List.of("o1", "o1"),
+            .withRequests(
+                "/reserve?sku=s1&order=",
+                List.of("o1", "o1"),
                 (client, order) -> {
                   if (client.getNumber("stock:s1") < 1) {
                     return "sold out";
@@ -93,7 +106,9 @@ class HiddenAmountTest {
   @MethodSource("streamCorrect")
   void clearsCorrectCode(ModelScenario scenario) {
     assertThat(scenario.judgeAllInterleavings(true))
-        .allMatch(judgment -> judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
+        .allMatch(
+            judgment ->
+                judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
   }
 
   @Test
@@ -116,7 +131,9 @@ class HiddenAmountTest {
     return ModelScenario.createTwin("debits of " + amounts + " pass a cooldown")
         .withValue("wallet:w1#balance", 500)
         .withValue("wallet:w1#last", 1_700_000_000_000L)
-        .withRequests("/debit?wallet=w1&amount=", amounts,
+        .withRequests(
+            "/debit?wallet=w1&amount=",
+            amounts,
             (client, amount) -> {
               long balance = client.getNumber("wallet:w1#balance");
               if (client.readClock() - client.getNumber("wallet:w1#last") < 5000) {
@@ -131,7 +148,9 @@ class HiddenAmountTest {
   private static ModelScenario createDebounce(long amount) {
     return ModelScenario.createTwin("a debit of " + amount + " passes a debounce twice")
         .withValue("wallet:w1", 100)
-        .withRequests("/pay?wallet=w1&order=", List.of("o1", "o1"),
+        .withRequests(
+            "/pay?wallet=w1&order=",
+            List.of("o1", "o1"),
             (client, order) -> {
               if (client.getNumber("brief:submitted:o1") > 0) {
                 return "refused";
@@ -145,7 +164,9 @@ class HiddenAmountTest {
   private static ModelScenario createGuardedSale(List<String> users, String loserAnswer) {
     return ModelScenario.createTwin("the loser among " + users + " is answered " + loserAnswer)
         .withValue("stock:s1", 1)
-        .withRequests("/reserve?sku=s1&user=", users,
+        .withRequests(
+            "/reserve?sku=s1&user=",
+            users,
             (client, user) -> {
               long stock = client.getNumber("stock:s1");
               if (stock < 1) {

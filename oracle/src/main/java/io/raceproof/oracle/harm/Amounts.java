@@ -36,7 +36,8 @@ record Amounts(Comparison comparison, Cell cell, int actor) {
   /** Repeats {@code run} on a seed that has enough for one more of the actor's solo changes. */
   Optional<Observation> observeWithOffset(Observation run) {
     return findSoloDelta()
-        .flatMap(delta -> comparison.getSeed().findNumber(cell).map(initial -> initial.subtract(delta)))
+        .flatMap(
+            delta -> comparison.getSeed().findNumber(cell).map(initial -> initial.subtract(delta)))
         .flatMap(initial -> createExperiment(run, initial))
         .flatMap(comparison.getObserver()::observeRaw);
   }

@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Separates the state of a limit that lapses, such as a rate limit or a cooldown, from the data that
- * the admitted requests change. Only the former heals when the limit lapses.
+ * Separates the state of a limit that lapses, such as a rate limit or a cooldown, from the data
+ * that the admitted requests change. Only the former heals when the limit lapses.
  */
 public record TimedLimits(DoubleWins wins) {
   /** Finds a number to which both admitted requests add an amount of their own, and one is lost. */
@@ -55,9 +55,13 @@ public record TimedLimits(DoubleWins wins) {
         .filter(
             cell ->
                 cell.isState()
-                    && !comparison.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+                    && !comparison
+                        .getContext()
+                        .isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
                     && comparison.streamActors().allMatch(actor -> suspect.isWrittenBy(cell, actor))
-                    && comparison.streamActors().anyMatch(actor -> comparison.getSoloRun(actor).agreesOn(cell, suspect))
+                    && comparison
+                        .streamActors()
+                        .anyMatch(actor -> comparison.getSoloRun(actor).agreesOn(cell, suspect))
                     && streamAmounts(cell).anyMatch(Amounts::hasStaleRead)
                     && !isLimitState(cell)
                     && (!comparison.getSoloRun(0).agreesOn(cell, comparison.getSoloRun(1))
@@ -70,18 +74,26 @@ public record TimedLimits(DoubleWins wins) {
     Observation suspect = comparison.getSuspect();
     List<Cell> checked = wins.listCheckedCells();
     if (checked.stream()
-        .noneMatch(other -> comparison.haveSamePattern(comparison.findConcreteKey(other), comparison.findConcreteKey(cell)))) {
+        .noneMatch(
+            other ->
+                comparison.haveSamePattern(
+                    comparison.findConcreteKey(other), comparison.findConcreteKey(cell)))) {
       return false;
     }
     return new Healing(comparison).expiresInTime(cell)
         || comparison.getTrial().seed().findValue(comparison.findConcreteKey(cell)).isEmpty()
         || Objects.toString(suspect.getValue(cell), "").contains(Tokens.NOISE)
         || wins.refusals().stream()
-            .anyMatch(refusal -> refusal.dependsOn(refusal.listCheckedCells().stream().filter(cell::hasSameLocation).toList()))
+            .anyMatch(
+                refusal ->
+                    refusal.dependsOn(
+                        refusal.listCheckedCells().stream().filter(cell::hasSameLocation).toList()))
         || comparison.getObserver().dependsOnClock(suspect.getSubject(), cell);
   }
 
   private Stream<Amounts> streamAmounts(Cell cell) {
-    return wins.comparison().streamActors().map(actor -> new Amounts(wins.comparison(), cell, actor));
+    return wins.comparison()
+        .streamActors()
+        .map(actor -> new Amounts(wins.comparison(), cell, actor));
   }
 }

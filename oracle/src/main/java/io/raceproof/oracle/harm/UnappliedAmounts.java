@@ -35,7 +35,8 @@ public record UnappliedAmounts(Comparison raw) {
         if (isUnapplied(amounts, before, serial)
             && hasStaleAnswer(amounts, serial)
             && decidesAnswer(amounts, before, serial)
-            && (reportsDelta(amounts, before, serial) || appliesAllAmounts(amounts, before, serial))) {
+            && (reportsDelta(amounts, before, serial)
+                || appliesAllAmounts(amounts, before, serial))) {
           return Optional.of(createViolation(amounts, before, serial));
         }
       }
@@ -43,7 +44,9 @@ public record UnappliedAmounts(Comparison raw) {
     return Optional.empty();
   }
 
-  /** Whether the cell ends as in {@code serial}, where the actor changes it otherwise than alone. */
+  /**
+   * Whether the cell ends as in {@code serial}, where the actor changes it otherwise than alone.
+   */
   private boolean isUnapplied(Amounts amounts, Observation before, Observation serial) {
     Cell cell = amounts.cell();
     return cell.isState()
@@ -56,23 +59,30 @@ public record UnappliedAmounts(Comparison raw) {
         && !new Healing(raw).expiresInTime(cell);
   }
 
-  /** Whether the actor answers as it does alone, and no order with this final value explains that. */
+  /**
+   * Whether the actor answers as it does alone, and no order with this final value explains that.
+   */
   private boolean hasStaleAnswer(Amounts amounts, Observation serial) {
     int actor = amounts.actor();
     // The unmasked test comes first, because masking repeats the runs.
     return keepsSoloAnswer(actor, serial, UnaryOperator.identity())
         && keepsSoloAnswer(actor, serial, this::maskRun)
-        && !maskRun(raw.getSuspect()).getBehavior(actor).hasOtherDecision(maskRun(raw.getSoloRun(actor)).getBehavior(actor))
+        && !maskRun(raw.getSuspect())
+            .getBehavior(actor)
+            .hasOtherDecision(maskRun(raw.getSoloRun(actor)).getBehavior(actor))
         && raw.streamFullRuns()
             .filter(run -> run.agreesOn(amounts.cell(), raw.getSuspect()))
-            .allMatch(run -> raw.streamActors().anyMatch(each -> keepsSoloAnswer(each, run, this::maskRun)))
+            .allMatch(
+                run ->
+                    raw.streamActors().anyMatch(each -> keepsSoloAnswer(each, run, this::maskRun)))
         && !new DoubleWins(raw, Refusal.listAll(raw)).isLimitedInTime();
   }
 
   /** Whether the suspect run keeps a value of the solo answer that {@code serial} changes. */
   private boolean keepsSoloAnswer(int actor, Observation serial, UnaryOperator<Observation> mask) {
     Behavior alone = mask.apply(raw.getSoloRun(actor)).getBehavior(actor);
-    List<String> changed = mask.apply(raw.getSuspect()).getBehavior(actor).listAnswerDifferences(alone);
+    List<String> changed =
+        mask.apply(raw.getSuspect()).getBehavior(actor).listAnswerDifferences(alone);
     return mask.apply(serial).getBehavior(actor).listAnswerDifferences(alone).stream()
         .anyMatch(name -> alone.answer().containsKey(name) && !changed.contains(name));
   }
@@ -97,13 +107,23 @@ public record UnappliedAmounts(Comparison raw) {
     Observation alone = raw.getSoloRun(actor);
     BigDecimal soloDelta = amounts.findSoloDelta().orElseThrow();
     return alone.getBehavior(actor).answer().keySet().stream()
-        .filter(name -> hasAmount(alone.getBehavior(actor), name, soloDelta)
+        .filter(
+            name ->
+                hasAmount(alone.getBehavior(actor), name, soloDelta)
                     && hasAmount(raw.getSuspect().getBehavior(actor), name, soloDelta))
         .anyMatch(
             name ->
-                amounts.findDelta(before, serial).filter(delta -> hasAmount(serial.getBehavior(actor), name, delta)).isPresent()
-                    || amounts.observeWithOffset(alone)
-                        .filter(run -> run.agreesOn(amounts.cell(), alone) && hasAmount(run.getBehavior(actor), name, soloDelta.add(soloDelta)))
+                amounts
+                        .findDelta(before, serial)
+                        .filter(delta -> hasAmount(serial.getBehavior(actor), name, delta))
+                        .isPresent()
+                    || amounts
+                        .observeWithOffset(alone)
+                        .filter(
+                            run ->
+                                run.agreesOn(amounts.cell(), alone)
+                                    && hasAmount(
+                                        run.getBehavior(actor), name, soloDelta.add(soloDelta)))
                         .isPresent());
   }
 
@@ -132,16 +152,22 @@ public record UnappliedAmounts(Comparison raw) {
                 + raw.getSuspect().getValue(cell)
                 + ", as after a serial order that gives it another answer");
     boolean samePath =
-        raw.getSuspect().getBehavior(actor).listOperationKeys().equals(raw.getSoloBehavior(actor).listOperationKeys());
+        raw.getSuspect()
+            .getBehavior(actor)
+            .listOperationKeys()
+            .equals(raw.getSoloBehavior(actor).listOperationKeys());
     boolean refusedSerially =
-        Refusal.listAll(raw).stream().anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered());
+        Refusal.listAll(raw).stream()
+            .anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered());
     if (samePath && refusedSerially && appliesAllAmounts(amounts, before, serial)) {
-      return violation.withConsequence("More is handed out than exists, and the store does not show it.");
+      return violation.withConsequence(
+          "More is handed out than exists, and the store does not show it.");
     }
     // If the actor changes nothing serially, it may only repeat the other request and its answer.
     return samePath && !serial.agreesOn(cell, before) && reportsDelta(amounts, before, serial)
         ? violation
-        : violation.withDoubt("no experiment shows whether that matters", Remedies.declareCell(raw, cell));
+        : violation.withDoubt(
+            "no experiment shows whether that matters", Remedies.declareCell(raw, cell));
   }
 
   /** Whether {@code serial} applies the actor's amount too if the seed has enough for it. */
