@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -30,14 +31,18 @@ import java.util.concurrent.TimeUnit;
 /** Values that are costly to convert, and what the agent's own queries and logins may do. */
 final class SqlLimitCases {
   private static final long MAX_ALLOCATED_BYTES = 24 << 20;
+  private static final int TENANT_COUNT = 20;
   private static final int LOADER_COUNT = 5;
 
   static final List<Case> ALL =
       List.of(
+          createCase("sql-large-exponent", 1, "postgresql", SqlLimitCases::bindLargeExponent),
           createCase("sql-array-parameter", 1, "postgresql", SqlLimitCases::bindLargeArray),
+          createCase("sql-large-cell", 1, "postgresql", SqlLimitCases::queryLargeCell),
           new Case("sql-many-blobs", 1, SqlLimitCases::bindManyBlobs),
           new Case("sql-driver-loaders", 1, LOADER_COUNT, SqlLimitCases::connectFromLoaders),
           new Case("sql-stalled-pooler", 1, SqlLimitCases::queryStalledPooler),
+          new Case("sql-tenant-schemas", 1, SqlLimitCases::writeToTenants),
           new Case("mariadb-dropped-database", 1, SqlLimitCases::dropDatabase));
 
   private interface SqlAction {
@@ -46,11 +51,26 @@ final class SqlLimitCases {
 
   private SqlLimitCases() {}
 
+  private static Object bindLargeExponent(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (PreparedStatement query = prepareAfterQuery(connection, "SELECT ?")) {
+      return allocatesLittle(() -> query.setBigDecimal(1, new BigDecimal("1e30000000")));
+    }
+  }
+
   private static Object bindLargeArray(Environment environment, Connection connection, int size)
       throws SQLException {
     try (PreparedStatement query = prepareAfterQuery(connection, "SELECT cardinality(?)")) {
       Array ids = connection.createArrayOf("text", "a,".repeat(400_000).split(",", -1));
       return allocatesLittle(() -> query.setArray(1, ids));
+    }
+  }
+
+  private static Object queryLargeCell(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (PreparedStatement query =
+        prepareAfterQuery(connection, "SELECT repeat('n', 10000000) || chr(8364)")) {
+      return allocatesLittle(() -> query.executeQuery().close());
     }
   }
 
@@ -132,6 +152,28 @@ final class SqlLimitCases {
           .getOutputStream()
           .write(input.readNBytes(ByteBuffer.wrap(length).getInt() - Integer.BYTES));
       return upstream.getInputStream().transferTo(client.getOutputStream());
+    }
+  }
+
+  /** The catalog is read at most once a second, however many schemas the service writes. */
+  private static Object writeToTenants(Environment environment, int size) throws Exception {
+    String database = "tenants_" + ProcessHandle.current().pid();
+    try (Connection administration = environment.connectDatabase("postgresql")) {
+      executeSql(administration, "CREATE DATABASE " + database + " TEMPLATE template0");
+      long startNanos = System.nanoTime();
+      try (Connection connection = connectTo(environment, "postgresql", database, "")) {
+        for (int index = 0; index < TENANT_COUNT; index++) {
+          executeSql(connection, "CREATE SCHEMA tenant" + index);
+          executeSql(connection, "CREATE TABLE tenant" + index + ".orders (id INT)");
+          executeSql(connection, "INSERT INTO tenant" + index + ".orders (id) VALUES (1)");
+        }
+        Thread.sleep(1500);
+      }
+      int sessionCount =
+          queryNumber(
+              administration,
+              "SELECT sessions FROM pg_stat_database WHERE datname = '" + database + "'");
+      return sessionCount <= 3 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
     }
   }
 

@@ -70,6 +70,11 @@ public final class Emitter implements AutoCloseable {
     }
   }
 
+  /** Whether the calling thread is an emitter's own, as opposed to a service's. */
+  public static boolean isEmitterThread() {
+    return Thread.currentThread().getName().startsWith(THREAD_NAME_PREFIX);
+  }
+
   static Thread createThread(String name, Runnable body) {
     return DaemonThreads.createThread(THREAD_NAME_PREFIX + name, body);
   }

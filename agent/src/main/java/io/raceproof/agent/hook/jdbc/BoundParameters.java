@@ -95,7 +95,7 @@ final class BoundParameters {
     if (value instanceof String text) {
       return text.length();
     } else if (value instanceof BigDecimal number) {
-      return number.unscaledValue().bitLength() / 4;
+      return Math.max(number.unscaledValue().bitLength() / 4, Math.abs((long) number.scale()));
     } else if (value instanceof BigInteger number) {
       return number.bitLength() / 4;
     } else if (value instanceof Object[] elements) {

@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.util.Optional;
+import io.raceproof.emitter.Emitter;
+import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
@@ -29,25 +32,22 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Thread-safe.
  */
 final class ConstraintMonitor {
-  private static final String THREAD_NAME = "raceproof-sql-constraints";
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
   private static final int MAX_IDLE_INTERVAL_COUNT = 60;
   private static final long BACKOFF_STEP_MILLIS = 50;
   private static final long CHECK_SPACING_MILLIS = 1000;
   private static final int CHECK_BURST_COUNT = 10;
-  private static final long MIN_SUSTAINED_INTERVAL_MILLIS = 5000;
-
-  /** The ratio of the interval between sustained checks to the duration of one. */
-  private static final int CHECK_COST_FACTOR = 200;
 
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
-  private static final ScheduledExecutorService EXECUTOR =
-      Executors.newSingleThreadScheduledExecutor(
-          task -> DaemonThreads.createThread(THREAD_NAME, task));
 
   private final Schema schema;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
-  private volatile Callable<Connection> connector;
+  private final CatalogReader reader;
+
+  // CatalogThread holds its tasks weakly.
+  private final Runnable periodicTask = this::refreshPeriodically;
+  private final Runnable requestedTask = this::refreshOnRequest;
+
   private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
   private volatile SchemaNames names = SchemaNames.UNKNOWN;
   private volatile TableLinks links = TableLinks.NONE;
@@ -55,7 +55,6 @@ final class ConstraintMonitor {
   private volatile boolean used;
   private int idleIntervalCount;
   private volatile long nextCheckMillis;
-  private volatile long shortestReadMillis = Long.MAX_VALUE / CHECK_COST_FACTOR;
   private volatile CompletableFuture<?> awaitedCheck = CompletableFuture.allOf();
   private volatile long checkDeadlineMillis;
   private CompletableFuture<?> latestCheck = awaitedCheck;
@@ -63,32 +62,39 @@ final class ConstraintMonitor {
   /** The time until which earlier checks have used up the budget. */
   private long budgetMillis;
 
-  private ConstraintMonitor(Schema schema, Callable<Connection> connector) {
+  private ConstraintMonitor(Schema schema, CatalogReader reader) {
     this.schema = schema;
-    this.connector = connector;
+    this.reader = reader;
   }
 
   /** Returns the schema's monitor. One that this call starts connects through {@code connector}. */
   static ConstraintMonitor getMonitor(
       SqlIdentity identity, String schemaName, Callable<Connection> connector) {
+    ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
+    return monitor != null ? monitor : startMonitor(identity, schemaName, connector);
+  }
+
+  private static synchronized ConstraintMonitor startMonitor(
+      SqlIdentity identity, String schemaName, Callable<Connection> connector) {
     return MONITORS.computeIfAbsent(
         new Schema(identity, schemaName),
         schema -> {
-          ConstraintMonitor monitor = new ConstraintMonitor(schema, connector);
-          EXECUTOR.execute(monitor::refreshPeriodically);
+          ConstraintMonitor monitor = new ConstraintMonitor(schema, findReader(identity).orElseGet(() -> new CatalogReader(identity, connector)));
+          CatalogThread.scheduleTask(monitor.periodicTask, 0);
           return monitor;
         });
   }
 
   /** Gives the database's monitors its newest credentials, because passwords rotate. */
   static void updateConnector(SqlIdentity identity, Callable<Connection> connector) {
-    MONITORS.values().stream()
-        .filter(monitor -> monitor.schema.identity.equals(identity))
-        .forEach(monitor -> monitor.connector = connector);
+    findReader(identity).ifPresent(reader -> reader.setConnector(connector));
   }
 
-  static boolean isMonitorThread() {
-    return Thread.currentThread().getName().equals(THREAD_NAME);
+  private static Optional<CatalogReader> findReader(SqlIdentity identity) {
+    return MONITORS.values().stream()
+        .filter(monitor -> monitor.schema.identity.equals(identity))
+        .map(monitor -> monitor.reader)
+        .findAny();
   }
 
   SchemaConstraints getConstraints() {
@@ -110,27 +116,26 @@ final class ConstraintMonitor {
     if (nowMillis < nextCheckMillis || !latestCheck.isDone()) {
       return;
     }
-    long intervalMillis =
-        Math.max(
-            MIN_SUSTAINED_INTERVAL_MILLIS,
-            Math.min(REFRESH_INTERVAL.toMillis(), CHECK_COST_FACTOR * shortestReadMillis));
+    long intervalMillis = REFRESH_INTERVAL.toMillis();
     budgetMillis =
         Math.max(budgetMillis, nowMillis - CHECK_BURST_COUNT * intervalMillis) + intervalMillis;
-    try (Activation ignored = Tracer.suppress()) {
-      latestCheck = CompletableFuture.runAsync(this::readConstraints, EXECUTOR);
-    }
+    CatalogReader.Read read = scheduleRead();
+    latestCheck = read.completion();
     // The events of a busy writer must not queue behind a check.
     if (budgetMillis < nowMillis) {
-      checkDeadlineMillis = nowMillis + CHECK_SPACING_MILLIS;
+      checkDeadlineMillis = read.startMillis() + CHECK_SPACING_MILLIS;
       awaitedCheck = latestCheck;
     }
     nextCheckMillis = Math.max(nowMillis + CHECK_SPACING_MILLIS, budgetMillis);
   }
 
-  /** Waits briefly for the check that a write started. Never call it on a request's thread. */
+  /** Waits briefly for the check that a write started. A service's thread, which builds events while the emitter is backlogged, does not wait. */
   SchemaConstraints awaitConstraints() {
+    if (!Emitter.isEmitterThread()) {
+      return constraints;
+    }
     try {
-      awaitedCheck.get(checkDeadlineMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+      awaitedCheck.get(checkDeadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       // The previous read stands.
     } catch (InterruptedException e) {
@@ -158,7 +163,7 @@ final class ConstraintMonitor {
   /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
   void requestRefresh() {
     if (refreshRequested.compareAndSet(false, true)) {
-      var unused = EXECUTOR.schedule(this::refreshOnRequest, backoffMillis, TimeUnit.MILLISECONDS);
+      CatalogThread.scheduleTask(requestedTask, backoffMillis);
     }
   }
 
@@ -166,7 +171,7 @@ final class ConstraintMonitor {
     long previousMillis = backoffMillis;
     backoffMillis = previousMillis * 3 / 2 + BACKOFF_STEP_MILLIS;
     refreshRequested.set(false);
-    readConstraints();
+    scheduleRead();
   }
 
   private void refreshPeriodically() {
@@ -179,30 +184,30 @@ final class ConstraintMonitor {
     if (!refreshRequested.get()) {
       backoffMillis = 0;
     }
-    readConstraints();
-    var unused =
-        EXECUTOR.schedule(
-            this::refreshPeriodically, REFRESH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    scheduleRead();
+    CatalogThread.scheduleTask(periodicTask, REFRESH_INTERVAL.toMillis());
   }
 
-  void readConstraints() {
-    try (Activation ignored = Tracer.suppress();
-        Connection connection = connector.call()) {
-      connection.setNetworkTimeout(Runnable::run, (int) REFRESH_INTERVAL.toMillis());
-      SqlEndpoint.of(schema.identity).refreshTarget(connection);
+  CatalogReader.Read scheduleRead() {
+    return reader.scheduleRead(this);
+  }
+
+  void readConstraints(Connection connection) {
+    try {
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
     } catch (Exception | Error failure) {
-      constraints = SchemaConstraints.UNKNOWN;
-      SqlCommand.countUnwatched(
-          "constraints of database "
-              + schema.identity.database()
-              + ": "
-              + failure.getClass().getName());
-      if (backoffMillis < REFRESH_INTERVAL.toMillis()) {
-        requestRefresh();
-      }
+      noteFailure(failure);
+    }
+  }
+
+  void noteFailure(Throwable failure) {
+    constraints = SchemaConstraints.UNKNOWN;
+    SqlCommand.countUnwatched(
+        "constraints of database " + schema.identity.database() + ": " + failure.getClass().getName());
+    if (backoffMillis < REFRESH_INTERVAL.toMillis()) {
+      requestRefresh();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice;
 import io.raceproof.protocol.codec.Bytes;
@@ -72,7 +73,7 @@ final class DriverAdvice {
       @Advice.Argument(1) @Nullable Properties properties,
       @Advice.Return @Nullable Connection connection)
       throws SQLException, UnknownHostException {
-    if (connection == null || ConstraintMonitor.isMonitorThread()) {
+    if (connection == null || CatalogThread.isCurrent()) {
       return;
     }
     JdbcUrl url = JdbcUrl.parseUrl(text);

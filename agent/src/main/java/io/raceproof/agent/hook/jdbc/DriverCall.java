@@ -19,6 +19,10 @@ final class DriverCall {
   private final Object target;
   private final Method method;
   private final Object[] arguments;
+
+  /** Allocated first, because a failure to allocate it later would make the driver run again. */
+  private final HostException hostException = new HostException();
+
   private boolean returned;
   private @Nullable Object result;
   private @Nullable Throwable thrown;
@@ -60,10 +64,13 @@ final class DriverCall {
     return index < arguments.length ? arguments[index] : null;
   }
 
-  /** Calls the driver unless it has already returned, and throws what it throws. */
+  /** Calls the driver unless it has already run, and throws what it throws. */
   @Nullable Object invokeDriver() throws Throwable {
     if (returned) {
       return result;
+    }
+    if (thrown != null) {
+      throw thrown;
     }
     try {
       result = method.invoke(target, arguments);
@@ -72,6 +79,10 @@ final class DriverCall {
     } catch (InvocationTargetException e) {
       thrown = e.getTargetException();
       throw thrown;
+    } catch (VirtualMachineError e) {
+      // Reflection may have run the driver, and then failed to box or wrap its outcome.
+      thrown = e;
+      throw e;
     }
   }
 
@@ -82,10 +93,14 @@ final class DriverCall {
   @SuppressWarnings("ReferenceEquality")
   @Nullable Object recoverFrom(Throwable failure) {
     if (failure != thrown) {
-      AgentRuntime.getBackend().reportFailure("jdbc", failure);
+      try {
+        AgentRuntime.getBackend().reportFailure("jdbc", failure);
+      } catch (RuntimeException | Error ignored) {
+        // The bridge would answer it by calling the driver.
+      }
     }
     if (thrown != null) {
-      throw new HostException(thrown);
+      throw hostException.attachCause(thrown);
     }
     return returned ? Objects.requireNonNullElse(result, BridgeSupport.NULL_RESULT) : null;
   }

@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Types;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.stores.sql.model.Execution;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultCapture {
   private static final int MAX_ROW_COUNT = 500;
   static final int MAX_CHARACTER_COUNT = 128 * 1024;
+  private static final int MAX_BYTES_PER_CHARACTER = 4;
   private static final int MYSQL_DUPLICATE_KEY = 1062;
   private static final int MARIADB_RECORD_CHANGED = 1020;
   private static final int MYSQL_LOCK_WAIT_TIMEOUT = 1205;
@@ -121,6 +125,28 @@ final class ResultCapture {
     }
   }
 
+  /** Measures a cell without decoding it. The drivers' streams are views of their row buffers. */
+  private static boolean isOversized(ResultSet rows, int index, int type) {
+    boolean binary = JdbcValues.isBinaryType(type);
+    if (!binary && !isTextType(type)) {
+      return false;
+    }
+    try (InputStream bytes = rows.getBinaryStream(index)) {
+      return bytes != null
+          && bytes.available() > MAX_CHARACTER_COUNT * (binary ? 1 : MAX_BYTES_PER_CHARACTER);
+    } catch (SQLException | IOException noStreamForType) {
+      return false;
+    }
+  }
+
+  private static boolean isTextType(int type) {
+    return switch (type) {
+      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.NCHAR, Types.NVARCHAR, Types.LONGNVARCHAR,
+          Types.CLOB, Types.NCLOB, Types.SQLXML, Types.ARRAY, Types.STRUCT, Types.OTHER -> true;
+      default -> false;
+    };
+  }
+
   private SqlResult copyRows(ResultSet resultSet)
       throws SQLException, ReflectiveOperationException {
     ResultSetMetaData metadata = resultSet.getMetaData();
@@ -143,10 +169,8 @@ final class ResultCapture {
         List<SqlValue> row = new ArrayList<>(labels.size());
         for (int index = 1; index <= labels.size(); index++) {
           int type = metadata.getColumnType(index);
-          byte[] binary = JdbcValues.isBinaryType(type) ? resultSet.getBytes(index) : null;
-          // Hexadecimal text would double a large value.
           SqlValue cell =
-              binary != null && binary.length > MAX_CHARACTER_COUNT
+ isOversized(resultSet, index, type)
                   ? null
                   : JdbcValues.readCell(resultSet, index, type);
           characterCount += cell == null ? MAX_CHARACTER_COUNT + 1 : cell.text().length();

@@ -201,7 +201,8 @@ final class Session {
       return call.invokeDriver();
     }
     ended.endTransaction(kind == Kind.COMMIT);
-    if (DriverInternals.isTransactionAborted(getConnection())) {
+    // The state needs the lock of a running statement, which close() must be able to end.
+    if (!call.getName().equals("close") && DriverInternals.isTransactionAborted(getConnection())) {
       ended.failWrites();
     }
     Object result = command.settleWrites(ended.getWrites(), call);

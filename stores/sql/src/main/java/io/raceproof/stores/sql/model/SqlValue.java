@@ -13,7 +13,14 @@ public record SqlValue(Type type, String text) {
   public static final SqlValue UNKNOWN = new SqlValue(Type.UNKNOWN, "");
   private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,100}(\\.\\d{1,100})?");
 
+  /** PostgreSQL's limit on the digits of a number, which exceeds MySQL's. */
+  private static final int MAX_PLAIN_SCALE = 131_072;
+
   public static SqlValue ofNumber(BigDecimal number) {
+    long exponent = -(long) number.scale();
+    if (Math.abs(exponent) > MAX_PLAIN_SCALE) {
+      return new SqlValue(Type.NUMBER, number.unscaledValue() + "E" + exponent);
+    }
     return new SqlValue(Type.NUMBER, number.toPlainString());
   }
 
