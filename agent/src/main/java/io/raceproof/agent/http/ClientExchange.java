@@ -178,7 +178,10 @@ public final class ClientExchange implements Joinable, ContentSource {
         cancellation.run();
       }
       if (bodiesAtCallee) {
-        discardContent();
+        responseBody.discardContent();
+        if (!mayQuoteRequest()) {
+          requestBody.discardContent();
+        }
       }
       requestBody.freezeContent();
       responseBody.freezeContent();
@@ -192,6 +195,9 @@ public final class ClientExchange implements Joinable, ContentSource {
   @Override
   public EventContent createContent(Redactor redactor) {
     List<HttpHeader> requestHeaders = head.headers().redactHeaders(redactor, null);
+    if (bodiesAtCallee && mayQuoteRequest()) {
+      requestBody.redactIfComplete(requestHeaders, redactor);
+    }
     Bytes request =
         head.encodeRequest(
             requestHeaders, getBody(requestBody, requestHeaders, redactor), redactor);
@@ -222,6 +228,11 @@ public final class ClientExchange implements Joinable, ContentSource {
     return head.estimateExchangeBytes(responseHeaders)
         + requestBody.estimateBytes()
         + responseBody.estimateBytes();
+  }
+
+  /** Whether the response is an error, whose headers may repeat a secret of the request's body. */
+  private boolean mayQuoteRequest() {
+    return status >= 400;
   }
 
   private Operation createOperation(Bytes request, Bytes response) {

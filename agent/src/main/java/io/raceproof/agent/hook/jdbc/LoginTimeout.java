@@ -25,6 +25,10 @@ final class LoginTimeout {
 
   /** Returns 0 if the service has no login timeout. */
   static int findMillis(JdbcUrl url, @Nullable Properties properties) {
+    if (url.product().equals("mysql")) {
+      // Connector/J's connectTimeout bounds only the TCP handshake.
+      return (int) (DriverManager.getLoginTimeout() * 1000.0);
+    }
     boolean postgresql = url.product().equals("postgresql");
     String name = postgresql ? "loginTimeout" : "connectTimeout";
     Matcher option = Pattern.compile("(?:^|&)" + name + "=([^&]*)").matcher(url.query());

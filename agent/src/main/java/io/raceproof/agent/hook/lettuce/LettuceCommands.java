@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.lettuce;
 
+import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.memory.MemoryAccount;
+import java.util.regex.Pattern;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.protocol.CommandArgs;
@@ -26,11 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class LettuceCommands {
   private static final VarHandle CODEC;
 
+  /** The commands that change a connection's state or block it, which must always be seen. */
+  private static final Pattern SESSION_COMMANDS =
+      Pattern.compile("SELECT|HELLO|AUTH|RESET|MULTI|EXEC|DISCARD|(UN)?WATCH|SCRIPT|CLIENT|B[LRZ].*|XREAD.*");
+
   /** By innermost command, until Lettuce encodes it. */
   private static final WeakIdentityMap<Object, Encoding> ENCODINGS = new WeakIdentityMap<>();
 
   /** The bytes that were encoded before the end, or before the codec's {@code failure}. */
-  private record Encoding(ByteBuf bytes, @Nullable Throwable failure) {}
+  private record Encoding(ByteBuf bytes, @Nullable Throwable failure, MemoryAccount account) {}
 
   static {
     try {
@@ -44,19 +51,33 @@ final class LettuceCommands {
 
   private LettuceCommands() {}
 
-  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES} or cannot be encoded. */
+  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES} or the budget, or cannot be encoded. */
   static @Nullable RedisCommand convertCommand(
       io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
     var innermost = CommandWrapper.unwrap(command);
     Encoding encoding =
-        hasPureCodec(command)
-            ? encodeCommand(command, RedisSizes.MAX_BYTES)
-            : ENCODINGS.computeIfAbsent(
-                innermost, unused -> encodeCommand(innermost, Integer.MAX_VALUE));
-    return encoding.failure != null || encoding.bytes.readableBytes() > RedisSizes.MAX_BYTES
+        hasPureCodec(command) ? encodeCommand(command, RedisSizes.MAX_BYTES) : holdEncoding(innermost);
+    return encoding == null || encoding.failure != null || encoding.bytes.readableBytes() > RedisSizes.MAX_BYTES
         ? null
         : RedisCommand.fromValue(
             Resp.decodeValue(Bytes.wrap(ByteBufUtil.getBytes(encoding.bytes))));
+  }
+
+  /**
+   * Returns null while recording is paused, as it is once the encodings have used up the budget.
+   * Lettuce then runs the codec itself.
+   */
+  private static @Nullable Encoding holdEncoding(io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
+    Encoding encoding = ENCODINGS.get(command);
+    if (encoding == null
+        && (AgentRuntime.getBackend().isEnabled() || SESSION_COMMANDS.matcher(command.getType().toString()).matches())) {
+      encoding = encodeCommand(command, Integer.MAX_VALUE);
+      ENCODINGS.put(command, encoding);
+      if (!encoding.account.tryReserveBytes(encoding.bytes.capacity())) {
+        AgentRuntime.getBackend().pauseRecording();
+      }
+    }
+    return encoding;
   }
 
   /** Repeats the outcome of the conversion's encoding of {@code command}, if there was one. */
@@ -65,6 +86,7 @@ final class LettuceCommands {
     if (encoding == null) {
       return false;
     }
+    encoding.account.releaseAllBytes();
     try {
       output.writeBytes(encoding.bytes);
     } catch (RuntimeException | Error failure) {
@@ -88,9 +110,9 @@ final class LettuceCommands {
     ByteBuf buffer = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 128, maxBytes);
     try {
       command.encode(buffer);
-      return new Encoding(buffer, null);
+      return new Encoding(buffer, null, new MemoryAccount());
     } catch (RuntimeException | Error failure) {
-      return new Encoding(buffer, failure);
+      return new Encoding(buffer, failure, new MemoryAccount());
     }
   }
 }
