@@ -40,7 +40,7 @@ final class SqlLimitCases {
           createCase("sql-array-parameter", 1, "postgresql", SqlLimitCases::bindLargeArray),
           createCase("sql-large-cell", 1, "postgresql", SqlLimitCases::queryLargeCell),
           new Case("sql-many-blobs", 1, SqlLimitCases::bindManyBlobs),
-          new Case("sql-driver-loaders", 1, LOADER_COUNT, SqlLimitCases::connectFromLoaders),
+          new Case("sql-driver-loaders", 1, 2 * LOADER_COUNT, SqlLimitCases::connectFromLoaders),
           new Case("sql-stalled-pooler", 1, SqlLimitCases::queryStalledPooler),
           new Case("sql-tenant-schemas", 1, SqlLimitCases::writeToTenants),
           new Case("mariadb-dropped-database", 1, SqlLimitCases::dropDatabase));
@@ -114,7 +114,8 @@ final class SqlLimitCases {
       ClassLoader loader = new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader());
       Driver driver = (Driver) loader.loadClass(type.getName()).getConstructor().newInstance();
       try (Connection connection = driver.connect(url, new Properties())) {
-        rowCount += queryNumber(connection, "SELECT 1");
+        executeSql(connection, "CREATE TEMPORARY TABLE items AS SELECT 1 AS id");
+        rowCount += queryNumber(connection, "SELECT id FROM items");
       }
     }
     return rowCount;

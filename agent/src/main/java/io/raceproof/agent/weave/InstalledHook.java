@@ -75,6 +75,10 @@ final class InstalledHook {
         injector.addReadEdge(module, loader);
       }
       return woven.classFile().unwrap();
+    } catch (IllegalStateException stoppedLoader) {
+      // An undeployed application's loader refuses look-ups, which says nothing about the others.
+      unwatched.reportHookFailure(hook.library(), "cannot weave " + className);
+      return null;
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
       disable(className + ": " + failure.getMessage());
       return null;

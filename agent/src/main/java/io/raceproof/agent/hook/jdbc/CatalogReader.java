@@ -30,7 +30,9 @@ final class CatalogReader {
   private volatile Callable<Connection> connector;
   private @Nullable Read pendingRead;
 
-  /** Lags by up to one interval, so that a write just after an idle reader's read is not delayed. */
+  /**
+   * Lags by up to one interval, so that a write just after an idle reader's read is not delayed.
+   */
   private long nextStartMillis = Long.MIN_VALUE;
 
   /** A scheduled read. {@code startMillis} is a value of {@link #readClockMillis}. */

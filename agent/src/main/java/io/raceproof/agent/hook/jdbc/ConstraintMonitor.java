@@ -1,12 +1,8 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.util.Optional;
-import io.raceproof.emitter.Emitter;
-import io.raceproof.agent.sql.CatalogThread;
-import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.agent.context.Tracer;
-import io.raceproof.protocol.concurrent.DaemonThreads;
+import io.raceproof.agent.sql.CatalogThread;
+import io.raceproof.emitter.Emitter;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
@@ -16,12 +12,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -79,7 +74,10 @@ final class ConstraintMonitor {
     return MONITORS.computeIfAbsent(
         new Schema(identity, schemaName),
         schema -> {
-          ConstraintMonitor monitor = new ConstraintMonitor(schema, findReader(identity).orElseGet(() -> new CatalogReader(identity, connector)));
+          ConstraintMonitor monitor =
+              new ConstraintMonitor(
+                  schema,
+                  findReader(identity).orElseGet(() -> new CatalogReader(identity, connector)));
           CatalogThread.scheduleTask(monitor.periodicTask, 0);
           return monitor;
         });
@@ -129,13 +127,17 @@ final class ConstraintMonitor {
     nextCheckMillis = Math.max(nowMillis + CHECK_SPACING_MILLIS, budgetMillis);
   }
 
-  /** Waits briefly for the check that a write started. A service's thread, which builds events while the emitter is backlogged, does not wait. */
+  /**
+   * Waits briefly for the check that a write started. A service's thread, which builds events while
+   * the emitter is backlogged, does not wait.
+   */
   SchemaConstraints awaitConstraints() {
     if (!Emitter.isEmitterThread()) {
       return constraints;
     }
     try {
-      awaitedCheck.get(checkDeadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
+      awaitedCheck.get(
+          checkDeadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       // The previous read stands.
     } catch (InterruptedException e) {
@@ -205,7 +207,10 @@ final class ConstraintMonitor {
   void noteFailure(Throwable failure) {
     constraints = SchemaConstraints.UNKNOWN;
     SqlCommand.countUnwatched(
-        "constraints of database " + schema.identity.database() + ": " + failure.getClass().getName());
+        "constraints of database "
+            + schema.identity.database()
+            + ": "
+            + failure.getClass().getName());
     if (backoffMillis < REFRESH_INTERVAL.toMillis()) {
       requestRefresh();
     }

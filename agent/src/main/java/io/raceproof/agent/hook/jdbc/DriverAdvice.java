@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.weave.Advice;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;

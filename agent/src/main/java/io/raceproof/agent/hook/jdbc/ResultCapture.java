@@ -1,19 +1,19 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.sql.Types;
 import static java.util.Objects.requireNonNullElse;
 
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.JdbcValues;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlValue;
+import java.io.IOException;
+import java.io.InputStream;
 import java.sql.BatchUpdateException;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,8 +141,19 @@ final class ResultCapture {
 
   private static boolean isTextType(int type) {
     return switch (type) {
-      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR, Types.NCHAR, Types.NVARCHAR, Types.LONGNVARCHAR,
-          Types.CLOB, Types.NCLOB, Types.SQLXML, Types.ARRAY, Types.STRUCT, Types.OTHER -> true;
+      case Types.CHAR,
+          Types.VARCHAR,
+          Types.LONGVARCHAR,
+          Types.NCHAR,
+          Types.NVARCHAR,
+          Types.LONGNVARCHAR,
+          Types.CLOB,
+          Types.NCLOB,
+          Types.SQLXML,
+          Types.ARRAY,
+          Types.STRUCT,
+          Types.OTHER ->
+          true;
       default -> false;
     };
   }
@@ -170,7 +181,7 @@ final class ResultCapture {
         for (int index = 1; index <= labels.size(); index++) {
           int type = metadata.getColumnType(index);
           SqlValue cell =
- isOversized(resultSet, index, type)
+              isOversized(resultSet, index, type)
                   ? null
                   : JdbcValues.readCell(resultSet, index, type);
           characterCount += cell == null ? MAX_CHARACTER_COUNT + 1 : cell.text().length();

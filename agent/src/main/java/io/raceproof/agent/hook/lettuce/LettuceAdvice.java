@@ -83,6 +83,8 @@ final class LettuceAdvice {
 
   @Before(type = COMMAND, method = "completeExceptionally(")
   static void failCommand(@This RedisCommand<?, ?, ?> command, @Argument(0) Throwable failure) {
+    // The service must not see the failures of a connection that the exit has closed.
+    AgentRuntime.getBackend().blockIfExiting();
     PendingReplies.failCommand(
         command,
         failure instanceof RedisCommandTimeoutException ? Completion.TIMED_OUT : Completion.FAILED);
@@ -91,6 +93,7 @@ final class LettuceAdvice {
   /** The synchronous API cancels a command whose timeout has expired. */
   @Before(type = COMMAND, method = "cancel()")
   static void cancelCommand(@This RedisCommand<?, ?, ?> command) {
+    AgentRuntime.getBackend().blockIfExiting();
     PendingReplies.failCommand(command, Completion.TIMED_OUT);
   }
 

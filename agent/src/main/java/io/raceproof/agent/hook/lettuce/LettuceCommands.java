@@ -1,8 +1,5 @@
 package io.raceproof.agent.hook.lettuce;
 
-import io.raceproof.agent.context.AgentRuntime;
-import io.raceproof.agent.memory.MemoryAccount;
-import java.util.regex.Pattern;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.protocol.CommandArgs;
@@ -11,7 +8,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.RedisSizes;
+import io.raceproof.agent.memory.MemoryAccount;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.HostException;
 import io.raceproof.protocol.codec.Bytes;
@@ -19,6 +18,7 @@ import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.Resp;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ final class LettuceCommands {
 
   /** The commands that change a connection's state or block it, which must always be seen. */
   private static final Pattern SESSION_COMMANDS =
-      Pattern.compile("SELECT|HELLO|AUTH|RESET|MULTI|EXEC|DISCARD|(UN)?WATCH|SCRIPT|CLIENT|B[LRZ].*|XREAD.*");
+      Pattern.compile(
+          "SELECT|HELLO|AUTH|RESET|MULTI|EXEC|DISCARD|(UN)?WATCH|SCRIPT|CLIENT|B[LRZ].*|XREAD.*");
 
   /** By innermost command, until Lettuce encodes it. */
   private static final WeakIdentityMap<Object, Encoding> ENCODINGS = new WeakIdentityMap<>();
@@ -51,13 +52,20 @@ final class LettuceCommands {
 
   private LettuceCommands() {}
 
-  /** Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES} or the budget, or cannot be encoded. */
+  /**
+   * Returns null if {@code command} exceeds {@link RedisSizes#MAX_BYTES} or the budget, or cannot
+   * be encoded.
+   */
   static @Nullable RedisCommand convertCommand(
       io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
     var innermost = CommandWrapper.unwrap(command);
     Encoding encoding =
-        hasPureCodec(command) ? encodeCommand(command, RedisSizes.MAX_BYTES) : holdEncoding(innermost);
-    return encoding == null || encoding.failure != null || encoding.bytes.readableBytes() > RedisSizes.MAX_BYTES
+        hasPureCodec(command)
+            ? encodeCommand(command, RedisSizes.MAX_BYTES)
+            : holdEncoding(innermost);
+    return encoding == null
+            || encoding.failure != null
+            || encoding.bytes.readableBytes() > RedisSizes.MAX_BYTES
         ? null
         : RedisCommand.fromValue(
             Resp.decodeValue(Bytes.wrap(ByteBufUtil.getBytes(encoding.bytes))));
@@ -67,10 +75,12 @@ final class LettuceCommands {
    * Returns null while recording is paused, as it is once the encodings have used up the budget.
    * Lettuce then runs the codec itself.
    */
-  private static @Nullable Encoding holdEncoding(io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
+  private static @Nullable Encoding holdEncoding(
+      io.lettuce.core.protocol.RedisCommand<?, ?, ?> command) {
     Encoding encoding = ENCODINGS.get(command);
     if (encoding == null
-        && (AgentRuntime.getBackend().isEnabled() || SESSION_COMMANDS.matcher(command.getType().toString()).matches())) {
+        && (AgentRuntime.getBackend().isEnabled()
+            || SESSION_COMMANDS.matcher(command.getType().toString()).matches())) {
       encoding = encodeCommand(command, Integer.MAX_VALUE);
       ENCODINGS.put(command, encoding);
       if (!encoding.account.tryReserveBytes(encoding.bytes.capacity())) {

@@ -76,7 +76,9 @@ public final class JdbcRecorder implements Backend {
             identity,
             identity.dialect() == SqlDialect.POSTGRESQL ? "public" : "",
             () -> DriverManager.getConnection(url, SqlSession.SANDBOX_USER, ""))
-        .scheduleRead().completion().join();
+        .scheduleRead()
+        .completion()
+        .join();
   }
 
   /** Calls the advice as the woven driver would. */
