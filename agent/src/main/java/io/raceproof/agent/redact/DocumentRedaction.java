@@ -311,9 +311,8 @@ final class DocumentRedaction implements DocumentVisitor {
       return;
     }
     Sensitivity labeled = names.classifyName(text, start, end).sensitivity;
-    boolean eventName = label == Sensitivity.TYPE_LABEL && labeled == Sensitivity.RELATED;
     if (labeled == Sensitivity.SECRET
-        || (labeled.isSensitive() && !eventName && !container.own.isSensitive())) {
+        || (labeled.isSensitiveUnder(label) && !container.own.isSensitive())) {
       container.own = labeled;
     }
   }

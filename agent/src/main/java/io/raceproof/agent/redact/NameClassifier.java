@@ -142,7 +142,7 @@ final class NameClassifier {
   Name classifyName(byte[] text, int start, int end) {
     int length = end - start;
     if (length > MAX_NAME_LENGTH) {
-      return Name.OVERSIZED;
+      return classifyOversized(text, end);
     }
     long head = PackedBytes.packPrefix(text, start, end);
     long tail = packTail(text, start, end);
@@ -157,6 +157,19 @@ final class NameClassifier {
       cache[slot] = name;
     }
     return name;
+  }
+
+  /** A name of over {@link #MAX_NAME_LENGTH} bytes counts only if it ends in a sensitive term. */
+  private Name classifyOversized(byte[] text, int end) {
+    int start = end - MAX_NAME_LENGTH;
+    // The letters of an encoded value, which has no separators, can spell a term by chance.
+    if (Ascii.findAny(text, start, end, ".:[") == end) {
+      return Name.OVERSIZED;
+    }
+    Sensitivity sensitivity = classifyName(text, start, end).sensitivity;
+    return sensitivity.isSensitive() && sensitivity != Sensitivity.RELATED
+        ? new Name(new byte[0], sensitivity, false)
+        : Name.OVERSIZED;
   }
 
   private static long packTail(byte[] text, int start, int end) {

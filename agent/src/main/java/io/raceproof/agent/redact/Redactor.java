@@ -187,6 +187,24 @@ public final class Redactor {
     return tokenizer != null && names.classifyName(name).compareTo(Sensitivity.LINK) >= 0;
   }
 
+  /** Whether {@code value} is replaced as a whole in the field or column {@code name}. */
+  public boolean coversValue(String name, byte[] value) {
+    return tokenizer != null && names.classifyName(name).coversValue(value, 0, value.length);
+  }
+
+  /** Whether {@code value} is replaced under a name that only mentions a secret. */
+  public static boolean resemblesSecret(byte[] value) {
+    return Sensitivity.RELATED.coversValue(value, 0, value.length);
+  }
+
+  /** Whether {@code field} is a label whose content {@code text} is a sensitive name. */
+  public boolean isSensitiveLabel(String field, String text) {
+    return tokenizer != null
+        && SiblingNames.isLabelField(field)
+        && text.indexOf(' ') < 0
+        && names.classifyName(text).isSensitiveUnder(names.classifyName(field));
+  }
+
   /** Whether the entry is a request to a login endpoint, whose response may issue a token. */
   public boolean isLogin() {
     return login;

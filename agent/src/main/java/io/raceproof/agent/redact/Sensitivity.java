@@ -51,6 +51,11 @@ enum Sensitivity {
     return compareTo(CARD) >= 0;
   }
 
+  /** Whether such a name, as the value of {@code label}, makes its siblings sensitive. */
+  boolean isSensitiveUnder(Sensitivity label) {
+    return isSensitive() && !(label == TYPE_LABEL && this == RELATED);
+  }
+
   /** Whether the value {@code text[start, end)} is replaced under such a name. */
   boolean coversValue(byte[] text, int start, int end) {
     if (compareTo(LINK) < 0 || start == end) {

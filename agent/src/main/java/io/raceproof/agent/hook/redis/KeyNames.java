@@ -80,23 +80,42 @@ record KeyNames(Redactor redactor) {
 
   /**
    * Returns the credential that precedes the ids of {@code auth:otp:7} or ends {@code admin:otp}.
-   * It may instead name the id, as in {@code attempts:otp:7} and {@code calls:api_key:7}.
+   * It may instead name the id, as in {@code attempts:otp:7} and {@code calls:api_key:7}. A
+   * qualifier after it may be a purpose, as in {@code otp:login:7}, or another attribute, as in
+   * {@code api_key:plan:7}, so the value decides.
    */
   private @Nullable String findInnerName(String[] segments, Bytes value) {
+    if (Arrays.stream(segments).noneMatch(redactor::isCredentialField)) {
+      return null;
+    }
     int index = segments.length - 1;
     if (index > 1 && !redactor.isMeasureField(segments[index])) {
       do {
         index--;
       } while (index > 1 && isId(segments[index]) && isId(segments[index + 1]));
     }
+    String last = segments[segments.length - 1];
+    boolean attribute = !isId(last) && !redactor.isGenericField(last);
+    boolean adjacent = true;
+    boolean qualified = false;
+    while (index > 0 && !redactor.isCredentialField(segments[index])) {
+      String segment = segments[index--];
+      boolean id = isId(segment);
+      if (id ? attribute : redactor.isMeasureField(segment)) {
+        return null;
+      }
+      qualified |= !id && !redactor.isGenericField(segment) && !OWNER.matcher(segment).matches();
+      adjacent = false;
+    }
     String name = segments[index];
     if (!redactor.isCredentialField(name)
+        || (!adjacent && (isId(name) || isPin(name)))
         || (index > 0 && redactor.isMeasureField(segments[index - 1]))) {
       return null;
     }
-    return (index > 0 && OWNER.matcher(segments[index - 1]).matches())
+    return (adjacent && index > 0 && OWNER.matcher(segments[index - 1]).matches())
             || (redactor.isCodeField(name) && !isPin(name))
-            || isSecretText(value)
+            || (qualified ? Redactor.resemblesSecret(value.unwrap()) : isSecretText(value))
         ? name
         : null;
   }

@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.redis.KeyNames.Role;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.redact.SiblingNames;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
@@ -34,14 +35,17 @@ final class RedisRedaction {
   private static final Set<String> FIELD_READS =
       Set.of("HGET", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT, RedissonCommands.REMOVE);
 
-  private static final Set<String> STRING_READS = Set.of("GET", "GETDEL", "GETEX", "GETSET");
+  private static final Set<String> STRING_READS = Set.of("GET", "GETDEL", "GETEX", "GETSET", "GETRANGE");
 
   private static final Pattern MEMBER_READS = Pattern.compile("B?[LSZ].*");
 
   private static final Pattern SCORE = Pattern.compile("-?[\\d.]+(?:e[-+]?\\d+)?");
   private static final Pattern KEY_COUNT = Pattern.compile("\\d{1,6}");
 
-  private static final int MAX_FIELD_NAME_LENGTH = 64;
+  /** A longer element with {@link #DOCUMENT_SYNTAX} is data, and does not name the next one. */
+  private static final int MAX_PHRASE_LENGTH = 64;
+
+  private static final Pattern DOCUMENT_SYNTAX = Pattern.compile("[\\s\"<]");
 
   private final Redactor redactor;
   private final KeyNames keyNames;
@@ -73,17 +77,23 @@ final class RedisRedaction {
     boolean paired = FIELD_WRITES.contains(command.name());
     List<Bytes> scriptKeys = listScriptKeys(command);
     List<Bytes> namingKeys = scriptKeys.stream().filter(keyNames::mayNameValue).toList();
+    ScriptNames scriptNames = script ? ScriptCache.findNames(command) : ScriptNames.NONE;
+    Bytes label =
+        paired && arguments.size() > 2
+            ? findLabel(arguments.subList(2 - arguments.size() % 2, arguments.size()))
+            : null;
     List<Bytes> redacted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       boolean fieldValue = paired && index >= 2 && (arguments.size() - index) % 2 == 1;
       Bytes name =
           fieldValue
-              ? keyNames.findFieldName(
-                  arguments.get(0), arguments.get(index - 1), arguments.get(index))
+              ? findFieldName(
+ arguments.get(0), label, arguments.get(index - 1), arguments.get(index))
               : findKeyName(command, index);
       Bytes argument = arguments.get(index);
       if (script && index >= 2 + scriptKeys.size()) {
-        name = findScriptValueName(namingKeys, argument);
+        name = findArgumentName(scriptNames, index - 2 - scriptKeys.size(), argument);
+        name = name == null ? findScriptValueName(namingKeys, argument) : name;
       }
       if (script && index > 2 && isSecretArgument(arguments.get(index - 1), argument)) {
         name = arguments.get(index - 1);
@@ -93,9 +103,55 @@ final class RedisRedaction {
     return new RedisCommand(command.name(), redacted);
   }
 
+  /** A variable named {@code token} usually holds a lock's owner, whose value replay needs. */
+  private @Nullable Bytes findArgumentName(ScriptNames names, int argumentIndex, Bytes value) {
+    for (ScriptNames.ArgumentName candidate : names.arguments()) {
+      String name = candidate.name();
+      if (candidate.argumentIndex() == argumentIndex
+          && (!candidate.variable() || redactor.isSecretField(name) || redactor.isCodeField(name))
+          && redactor.coversValue(name, value.unwrap())) {
+        return Bytes.ofUtf8(name);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the sensitive name in {@code pairs} such as {@code name password value X}. */
+  private @Nullable Bytes findLabel(List<Bytes> pairs) {
+    for (int index = 0; pairs.size() > 2 && index + 1 < pairs.size(); index += 2) {
+      String field = CodecStrings.decodeName(pairs.get(index));
+      if (SiblingNames.isLabelField(field)
+          && redactor.isSensitiveLabel(field, CodecStrings.decodeName(pairs.get(index + 1)))) {
+        return pairs.get(index + 1);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Bytes findReplyLabel(RedisValue.Array pairs) {
+    return findLabel(pairs.elements().stream().map(RedisRedaction::getText).toList());
+  }
+
+  private static Bytes getText(RedisValue value) {
+    return value instanceof RedisValue.Text text ? text.value() : Bytes.EMPTY;
+  }
+
+  private Bytes findFieldName(Bytes key, @Nullable Bytes label, Bytes field, Bytes value) {
+    return label != null
+            && SiblingNames.isValueField(CodecStrings.decodeName(field))
+            && redactor.coversValue(CodecStrings.decodeName(label), value.unwrap())
+        ? label
+        : keyNames.findFieldName(key, field, value);
+  }
+
+  private static boolean isName(Bytes name) {
+    return name.length() <= MAX_PHRASE_LENGTH
+        || !DOCUMENT_SYNTAX.matcher(CodecStrings.decodeName(name)).find();
+  }
+
   /** A script may take fields and values in pairs. A number there is as likely a limit or a TTL. */
   private boolean isSecretArgument(Bytes previous, Bytes argument) {
-    return previous.length() <= MAX_FIELD_NAME_LENGTH
+    return isName(previous)
         && redactor.isSecretField(previous.toUtf8())
         && previous.toUtf8().indexOf(':') < 0
         && argument.toUtf8().chars().anyMatch(Character::isLetter);
@@ -127,7 +183,7 @@ final class RedisRedaction {
               "ZREM",
               "ZMSCORE" ->
               index >= 1;
-          case "LPOS", "ZSCORE", "ZRANK", "ZREVRANK" -> index == 1;
+          case "PUBLISH", "SPUBLISH", "LPOS", "ZSCORE", "ZRANK", "ZREVRANK" -> index == 1;
           case "LSET", "LREM", "LINSERT", "SMOVE", "ZINCRBY" -> index >= 2;
           case "ZADD" -> index >= 2 && (command.arguments().size() - index) % 2 == 1;
           default -> false;
@@ -180,8 +236,13 @@ final class RedisRedaction {
     }
     Bytes key = command.getArgument(0);
     if (reply instanceof RedisValue.Array values && command.name().equals("HMGET")) {
+      List<Bytes> pairs = new ArrayList<>();
+      for (RedisValue value : values.elements()) {
+        pairs.addAll(List.of(command.getArgument(pairs.size() / 2 + 1), getText(value)));
+      }
+      Bytes label = findLabel(pairs);
       return mapElements(
-          values, (index, value) -> redactHashValue(key, command.getArgument(index + 1), value));
+          values, (index, value) -> redactHashValue(key, label, command.getArgument(index + 1), value));
     } else if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
       return mapElements(values, (index, value) -> redactString(command.getArgument(index), value));
     } else if (MEMBER_READS.matcher(command.name()).matches() && !command.name().equals("SET")) {
@@ -195,34 +256,70 @@ final class RedisRedaction {
     } else if (STRING_READS.contains(command.name())) {
       return redactString(key, reply);
     } else if (FIELD_READS.contains(command.name()) && command.arguments().size() >= 2) {
-      return redactHashValue(key, command.getArgument(1), reply);
+      return redactHashValue(key, null, command.getArgument(1), reply);
     } else if (command.name().equals("HVALS")) {
       return redactMembers(value -> keyNames.findName(key, Role.MEMBER, value), reply);
-    } else if (reply instanceof RedisValue.Text text) {
-      return redactNamedValue(findScriptValueName(listScriptKeys(command), text.value()), reply);
+    } else if (RedisScripts.isScript(command)) {
+      return redactScriptReply(command, reply);
     }
     return command.name().startsWith("H") ? redactHash(key, reply) : redactValue(reply);
+  }
+
+  private RedisValue redactScriptReply(RedisCommand command, RedisValue reply) {
+    ScriptNames names = ScriptCache.findNames(command);
+    if (reply instanceof RedisValue.Array array) {
+      Bytes label = findReplyLabel(array);
+      return mapElements(
+          array,
+          (index, element) -> {
+            Bytes name = findReplyField(names, index, array.elements().size(), getText(element));
+            return redactNamedValue(name == null ? findPairName(array, label, index) : name, element);
+          });
+    }
+    Bytes name = findReplyField(names, 0, 1, getText(reply));
+    return redactNamedValue(
+        name == null ? findScriptValueName(listScriptKeys(command), getText(reply)) : name, reply);
+  }
+
+  private @Nullable Bytes findReplyField(ScriptNames names, int index, int fieldCount, Bytes value) {
+    for (List<String> fields : names.replyFields()) {
+      if (fields.size() == fieldCount
+          && redactor.coversValue(fields.get(index), value.unwrap())
+          && !names.constants().contains(value.toUtf8())) {
+        return Bytes.ofUtf8(fields.get(index));
+      }
+    }
+    return null;
+  }
+
+  /** Returns the name of the element at {@code index}, taking {@code array} as fields and values. */
+  private @Nullable Bytes findPairName(RedisValue.Array array, @Nullable Bytes label, int index) {
+    return index % 2 == 1 && array.elements().get(index - 1) instanceof RedisValue.Text field
+        ? findFieldName(Bytes.EMPTY, label, field.value(), getText(array.elements().get(index)))
+        : null;
   }
 
   private RedisValue redactString(Bytes key, RedisValue reply) {
     return redactMembers(value -> keyNames.findName(key, Role.STRING, value), reply);
   }
 
-  private RedisValue redactHashValue(Bytes key, Bytes field, RedisValue reply) {
-    return redactMembers(value -> keyNames.findFieldName(key, field, value), reply);
+  private RedisValue redactHashValue(Bytes key, @Nullable Bytes label, Bytes field, RedisValue reply) {
+    return redactMembers(value -> findFieldName(key, label, field, value), reply);
   }
 
   private RedisValue redactHash(Bytes key, RedisValue reply) {
-    return reply instanceof RedisValue.Array array
-        ? mapElements(
-            array,
-            (index, element) ->
-                index % 2 == 1
-                        && element instanceof RedisValue.Text
-                        && array.elements().get(index - 1) instanceof RedisValue.Text field
-                    ? redactHashValue(key, field.value(), element)
-                    : redactHash(key, element))
-        : redactValue(reply);
+    if (!(reply instanceof RedisValue.Array array)) {
+      return redactValue(reply);
+    }
+    Bytes label = findReplyLabel(array);
+    return mapElements(
+        array,
+        (index, element) ->
+            index % 2 == 1
+                    && element instanceof RedisValue.Text
+                    && array.elements().get(index - 1) instanceof RedisValue.Text field
+                ? redactHashValue(key, label, field.value(), element)
+                : redactHash(key, element));
   }
 
   /** Redacts the reply to a {@link PreImageProbe} as the equivalent reads would be. */
@@ -264,14 +361,9 @@ final class RedisRedaction {
 
   private RedisValue redactNamedValue(@Nullable Bytes name, RedisValue value) {
     if (value instanceof RedisValue.Array array) {
+      Bytes label = findReplyLabel(array);
       return mapElements(
-          array,
-          (index, element) ->
-              redactNamedValue(
-                  index % 2 == 1 && array.elements().get(index - 1) instanceof RedisValue.Text field
-                      ? field.value()
-                      : null,
-                  element));
+          array, (index, element) -> redactNamedValue(findPairName(array, label, index), element));
     } else if (value instanceof RedisValue.ErrorReply error) {
       return new RedisValue.ErrorReply(redactor.redactText(error.message()));
     }
@@ -289,7 +381,7 @@ final class RedisRedaction {
         CodecStrings.redactSegments(
             value.unwrap(),
             segment ->
-                name == null || name.length() > MAX_FIELD_NAME_LENGTH
+                name == null || !isName(name)
                     ? redactor.redactValue(segment)
                     : redactor.redactField(CodecStrings.decodeName(name), segment)));
   }

@@ -6,15 +6,17 @@ import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyNamesTest {
-  private final RedisRedaction redaction =
-      new RedisRedaction(Redactor.createObserved(List.of(), secret -> {}));
+  private final RedisRedaction redaction = createRedaction();
 
   @ParameterizedTest
   @CsvSource({
@@ -27,6 +29,13 @@ class KeyNamesTest {
     "LPUSH user:7:password, LPOP user:7:password, Xq7Lm2Vt9Rw",
     "SADD user:7:api_key, SPOP user:7:api_key, Xq7Lm2Vt9Rw",
     "ZADD user:7:api_keys 5, ZRANDMEMBER user:7:api_keys, Xq7Lm2Vt9Rw",
+    "SETEX otp:login:7 60, GET otp:login:7, 482913",
+    "SET shop:otp:login:sms:ann, GET shop:otp:login:sms:ann, 482913",
+    "SET otp:42:7, GET otp:42:7, 482913",
+    "SET otp:7:code, GET otp:7:code, 482913",
+    "SET apiKeys::7, GET apiKeys::7, Xq7Lm2Vt9Rw",
+    "SET api_key:stripe:7, GETRANGE api_key:stripe:7 0 -1, Xq7Lm2Vt9Rw",
+    "PUBLISH otp:7, GET otp:7, 482913",
     "HSET otp 7, HGET otp 7, 482913",
     "HSET otp:7 code, HGET otp:7 code, 482913"
   })
@@ -45,6 +54,14 @@ class KeyNamesTest {
     "SET calls:api_key:7, 15000",
     "SET plan:api_key:7, gold",
     "SET attempts:otp:7, 1234",
+    "SET otp:attempts:login:7, 1234",
+    "SET attempts:otp:login:7, 1234",
+    "SET otp:7:user, 1234",
+    "SET api_key:plan:7, enterprise",
+    "SET password:reset:7, 3f2b8c1e-1111-4222-8333-944455556666",
+    "SET pin:likes:7, 1234",
+    "HSET item:7 name password sku, Xq7Lm2Vt9Rw",
+    "HSET setting:7 name theme value, Xq7Lm2Vt9Rw",
     "SET likes:pin:7, 1234",
     "SET auth:password:attempts, 1234",
     "EVALSHA abc 1 api_key:7, 60000",
@@ -56,13 +73,80 @@ class KeyNamesTest {
     assertThat(redactLastArgument(write + " " + value).toUtf8()).isEqualTo(value);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void namesAValueByALongField(int packageCount) {
+    String field = "sessionAttr:" + "checkout.".repeat(packageCount) + "Settings.password";
+
+    givesAWriteAndItsReadTheSameToken("HSET cart:7 " + field, "HGET cart:7 " + field, "hunter2");
+  }
+
+  @Test
+  void namesAValueByItsSibling() {
+    String token = redactLastArgument("HSET setting:7 name smtp_password value hunter2").toUtf8();
+
+    assertThat(token).isNotEqualTo("hunter2");
+    assertThat(redactFirstReply(parseCommand("HGETALL setting:7"), createArray("value", "hunter2", "name", "smtp_password")))
+        .isEqualTo(createArray("value", token, "name", "smtp_password"));
+    assertThat(redactFirstReply(parseCommand("HMGET setting:7 name value"), createArray("smtp_password", "hunter2")))
+        .isEqualTo(createArray("smtp_password", token));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "redis.call('hset', KEYS[1], 'plan', ARGV[1], 'password', ARGV[2])",
+        "local p = ARGV[2] redis.call('hset', KEYS[1], 'password', p)",
+        "local token = ARGV[1] local password = ARGV[2]",
+        "return redis.call('hget', KEYS[1], 'password') == ARGV[2]",
+        "local p = redis.call('HGET', KEYS[1], 'password') return p ~= ARGV[2]"
+      })
+  void namesAnArgumentByItsScript(String body) {
+    String owner = "3f2b8c1e-1111-4222-8333-944455556666";
+    RedisCommand command = createCommand("EVAL", body, "1", "user:7", owner, "hunter2");
+    ScriptCache.addScript(command);
+    String digest = RedisScripts.computeDigest(Bytes.ofUtf8(body));
+    String token = redactLastArgument("EVALSHA " + digest + " 1 user:7 a hunter2").toUtf8();
+
+    assertThat(token).isNotEqualTo("hunter2");
+    assertThat(createRedaction().redactCommand(command))
+        .isEqualTo(createCommand("EVAL", body, "1", "user:7", owner, token));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hunter2, false", "absent, true"})
+  void namesAReplyByItsScript(String text, boolean unchanged) {
+    String body = "local p = redis.call('hget', KEYS[1], 'password') return p or 'absent'";
+    RedisValue reply = new RedisValue.Text(Bytes.ofUtf8(text));
+
+    assertThat(redactFirstReply(createCommand("EVAL", body, "1", "user:7"), reply).equals(reply))
+        .isEqualTo(unchanged);
+  }
+
+  private static RedisRedaction createRedaction() {
+    return new RedisRedaction(Redactor.createObserved(List.of(), secret -> {}));
+  }
+
+  /** Uses a redactor that has seen no value. */
+  private static RedisValue redactFirstReply(RedisCommand command, RedisValue reply) {
+    return createRedaction().redactReply(RedisRequest.of(command), reply);
+  }
+
+  private static RedisValue createArray(String... texts) {
+    return new RedisValue.Array(
+        Stream.of(texts).<RedisValue>map(text -> new RedisValue.Text(Bytes.ofUtf8(text))).toList());
+  }
+
   private Bytes redactLastArgument(String command) {
     List<Bytes> arguments = redaction.redactCommand(parseCommand(command)).arguments();
     return arguments.get(arguments.size() - 1);
   }
 
   private static RedisCommand parseCommand(String text) {
-    String[] words = text.split(" ", -1);
+    return createCommand(text.split(" ", -1));
+  }
+
+  private static RedisCommand createCommand(String... words) {
     return new RedisCommand(words[0], Stream.of(words).skip(1).map(Bytes::ofUtf8).toList());
   }
 }
