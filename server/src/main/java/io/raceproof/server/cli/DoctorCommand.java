@@ -121,7 +121,7 @@ final class DoctorCommand implements Callable<Integer> {
     for (String service :
         selectedServices.isEmpty() ? configuration.services().keySet() : selectedServices) {
       Terminal.printProgress("starting " + service + " in a sandbox");
-      try (TemporarySandbox sandbox = new TemporarySandbox(new TuningOptions())) {
+      try (TemporarySandbox sandbox = new TemporarySandbox(new TuningOptions(), api.credentialsOption.directory)) {
         ServiceCheck check =
             sandbox
                 .getSandbox()

@@ -5,6 +5,7 @@ import io.raceproof.server.local.ExitGuard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A sandbox for one command. Its processes and files are removed on close or on a signal. */
 final class TemporarySandbox implements Closeable {
@@ -12,8 +13,11 @@ final class TemporarySandbox implements Closeable {
   private final ExitGuard guard;
 
   TemporarySandbox(TuningOptions tuning) {
-    Path credentials = Path.of(System.getenv().getOrDefault("RACEPROOF_CREDENTIALS", ""));
-    sandbox = new Sandbox(tuning.toSandboxOptions(credentials, null).withSlotCount(1));
+    this(tuning, null);
+  }
+
+  TemporarySandbox(TuningOptions tuning, @Nullable Path credentialsDirectory) {
+    sandbox = new Sandbox(tuning.toSandboxOptions(credentialsDirectory, null).withSlotCount(1));
     guard = new ExitGuard(sandbox::close);
   }
 

@@ -22,6 +22,10 @@ public final class PrivateLocations {
     if (credentialsDirectory != null && !credentialsDirectory.toString().isEmpty()) {
       paths.add(credentialsDirectory.toAbsolutePath());
     }
+    String defaultCredentials = System.getenv().getOrDefault("RACEPROOF_CREDENTIALS", "");
+    if (!defaultCredentials.isEmpty()) {
+      paths.add(Path.of(defaultCredentials).toAbsolutePath());
+    }
     if (dataDirectory != null) {
       paths.add(dataDirectory.toAbsolutePath());
       File parent = dataDirectory.toAbsolutePath().resolve("..").normalize().toFile();

@@ -1,8 +1,10 @@
 package io.raceproof.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.testing.Script;
 import io.raceproof.server.testing.StubServer;
@@ -64,6 +66,31 @@ class CommandLineIT {
           command + " --api " + server.url, server.url + " is not a Raceproof node");
     }
     assertThat(directory.resolve("a.bundle")).doesNotExist();
+  }
+
+  @Test
+  void doctorHidesItsCredentialsFromTheService() throws IOException {
+    assumeTrue(Isolation.detectAvailable() != Isolation.NONE);
+    script.readOutput("credentials", "create", "--output", "keys", "--hosts", "127.0.0.1");
+    Files.writeString(
+        directory.resolve("service.sh"),
+        """
+        for file in service.sh keys/admin.token; do
+          if test -s $file; then echo "$file is readable"; else echo "$file is hidden"; fi
+        done
+        exit 1
+        """);
+    Files.writeString(
+        directory.resolve("service.yaml"),
+        "services: {orders: {command: [sh, service.sh], port: 8080}}");
+
+    try (StubServer server = new StubServer(404, "missing")) {
+      Script.Result result =
+          script.runCommand(
+              "doctor", "--config=service.yaml", "--credentials=keys", "--api=" + server.url);
+
+      assertThat(result.output()).as(result.errors()).contains("service.sh is readable", "admin.token is hidden");
+    }
   }
 
   @Test
