@@ -121,7 +121,8 @@ final class DoctorCommand implements Callable<Integer> {
     for (String service :
         selectedServices.isEmpty() ? configuration.services().keySet() : selectedServices) {
       Terminal.printProgress("starting " + service + " in a sandbox");
-      try (TemporarySandbox sandbox = new TemporarySandbox(new TuningOptions(), api.credentialsOption.directory)) {
+      try (TemporarySandbox sandbox =
+          new TemporarySandbox(new TuningOptions(), api.credentialsOption.directory)) {
         ServiceCheck check =
             sandbox
                 .getSandbox()

@@ -9,6 +9,9 @@ import io.raceproof.server.local.Installation;
 import io.raceproof.server.testing.Script;
 import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,12 +87,19 @@ class CommandLineIT {
         directory.resolve("service.yaml"),
         "services: {orders: {command: [sh, service.sh], port: 8080}}");
 
-    try (StubServer server = new StubServer(404, "missing")) {
+    // A bound socket that does not listen refuses the connection to the cluster.
+    try (Socket socket = new Socket()) {
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Script.Result result =
           script.runCommand(
-              "doctor", "--config=service.yaml", "--credentials=keys", "--api=" + server.url);
+              "doctor",
+              "--config=service.yaml",
+              "--credentials=keys",
+              "--api=127.0.0.1:" + socket.getLocalPort());
 
-      assertThat(result.output()).as(result.errors()).contains("service.sh is readable", "admin.token is hidden");
+      assertThat(result.output())
+          .as(result.errors())
+          .contains("service.sh is readable", "admin.token is hidden");
     }
   }
 

@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -14,9 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the values that a statement identifies by position: inserted cells, a routine's arguments
- * and computed result columns. It reads the template's text in linear time, and so also covers
- * statements that have no model.
+ * Names the values that a statement identifies by position: inserted cells and a routine's
+ * arguments. It reads the template's text in linear time, and so also covers statements that have
+ * no model.
  */
 final class PositionalNames {
   /** Stands for the name of a value in a table or routine that the catalog has not described. */
@@ -36,7 +34,6 @@ final class PositionalNames {
       Pattern.compile("(?i)\\((?:(?<columns>[^()]*+)\\) as \\()? ?values\\b");
   private static final Pattern ALIAS =
       Pattern.compile("(?i)\\) ?(?:as )?\\w++ ?\\((?<columns>[^()]*+)\\)");
-  private static final Pattern SELECT_LIST_TOKEN = Pattern.compile("[(),]|\\w++");
 
   private final String template;
   private final String[] slotNames;
@@ -156,50 +153,5 @@ final class PositionalNames {
   private boolean endsSelectList() {
     return Stream.of(";", " from ", " where ", " on ")
         .anyMatch(end -> template.regionMatches(true, offset, end, 0, end.length()));
-  }
-
-  /**
-   * Returns, for each item of the outermost select or RETURNING list, its first word that {@code
-   * filter} accepts, or an empty string. The words of a condition do not count.
-   */
-  static List<String> listOutputNames(String template, Predicate<String> filter) {
-    List<String> names = new ArrayList<>();
-    int depth = 0;
-    int index = -1;
-    boolean inList = false;
-    boolean inCondition = false;
-    for (Matcher token = SELECT_LIST_TOKEN.matcher(template); token.find(); ) {
-      String word = token.group().toLowerCase(Locale.ROOT);
-      switch (word) {
-        case "(" -> depth++;
-        case ")" -> depth--;
-        case "select", "returning", "," -> {
-          if (depth == 0 && (inList || !word.equals(","))) {
-            // The branches of a union share their items.
-            if (word.equals("returning")) {
-              names.clear();
-            }
-            index = word.equals(",") ? index + 1 : 0;
-            if (index == names.size()) {
-              names.add("");
-            }
-            inList = true;
-            inCondition = false;
-          }
-        }
-        case "from", "where" -> {
-          inList &= depth > 0;
-          inCondition = true;
-        }
-        case "when" -> inCondition = true;
-        case "then" -> inCondition = false;
-        default -> {
-          if (inList && !inCondition && names.get(index).isEmpty() && filter.test(token.group())) {
-            names.set(index, token.group());
-          }
-        }
-      }
-    }
-    return names;
   }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.redact.SiblingNames;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlStatement;
@@ -10,19 +11,23 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Redacts parameters, literals and cells by their column's name and by their content. */
 final class SqlRedaction {
   private static final int MAX_CLAUSE_LENGTH = 1024;
   private static final Pattern CLAUSE_BOUNDARY = Pattern.compile("(?i)\\b(?:from|where|and|or)\\b");
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
-  private static final Pattern COMPARISON_END =
-      Pattern.compile("(?i)(?:=|like|\\bin\\b)[\\s\\w(?|]*$");
+
+  /** Syntax under which the model's column may be an alias, or a document with named parts. */
+  private static final Pattern INDIRECT_NAME =
+      Pattern.compile("(?i).select\\b|returning|json|hstore|[-#]>|\\[");
 
   private static final Pattern INSERT = Pattern.compile("(?i)\\binsert\\b");
   private static final Pattern WRITE = Pattern.compile("(?i)\\b(?:insert|merge|replace|set)\\b");
@@ -32,7 +37,7 @@ final class SqlRedaction {
   private static final Pattern COMPARED_SLOT = Pattern.compile("(?i)(?:[=<>]|like|\\bin) ?\\(?$");
 
   /** A text whose name the catalog does not give may be a secret. */
-  private static final String SECRET_NAME = "secret";
+  static final String SECRET_NAME = "secret";
 
   private final Redactor redactor;
   private final Function<String, SchemaNames> catalog;
@@ -43,12 +48,15 @@ final class SqlRedaction {
   }
 
   Execution redactExecution(Execution execution) {
-    SqlStatement statement = redactStatement(execution.statement(), execution.model());
+    List<Set<String>> slotNames = listSlotNames(execution.statement(), execution.model());
+    SqlStatement statement = redactStatement(execution, slotNames);
     SqlResult result = execution.result();
     List<List<SqlValue>> rows = new ArrayList<>(result.rows());
     if (!rows.isEmpty()) {
-      List<OutputName> names = listOutputNames(execution);
-      rows.replaceAll(row -> redactRow(row, names));
+      List<Set<String>> names = listOutputNames(execution);
+      Set<String> labels = listFilterLabels(execution.statement(), slotNames, names);
+      List<Integer> valueIndexes = listValueIndexes(names);
+      rows.replaceAll(row -> redactRow(row, names, valueIndexes, labels));
     }
     return new Execution(
         statement,
@@ -57,9 +65,40 @@ final class SqlRedaction {
             result.errorState(), result.updateCount(), result.truncated(), result.columns(), rows));
   }
 
-  private SqlStatement redactStatement(SqlStatement statement, StatementModel model) {
+  private SqlStatement redactStatement(Execution execution, List<Set<String>> names) {
+    List<SqlValue> values = execution.statement().values();
+    List<SqlValue> redacted = new ArrayList<>(values.size());
+    for (int end : listRowEnds(execution.model(), values.size())) {
+      List<Set<String>> rowNames = names.subList(redacted.size(), end);
+      List<SqlValue> row = values.subList(redacted.size(), end);
+      redacted.addAll(redactRow(row, rowNames, listValueIndexes(rowNames), Set.of()));
+    }
+    return new SqlStatement(execution.statement().template(), redacted);
+  }
+
+  /** Splits the slots by inserted row if each row has as many. Otherwise they are one row. */
+  private static List<Integer> listRowEnds(StatementModel model, int slotCount) {
+    List<List<StatementModel.Assignment>> rows = model.insertedRows();
+    if (rows.size() < 2 || slotCount % rows.size() != 0) {
+      return List.of(slotCount);
+    }
+    List<Integer> ends = new ArrayList<>();
+    int rowLength = slotCount / rows.size();
+    for (List<StatementModel.Assignment> row : rows) {
+      int start = ends.size() * rowLength;
+      if (row.stream()
+          .mapToInt(cell -> cell.operand().slotIndex())
+          .anyMatch(index -> index >= 0 && (index < start || index >= start + rowLength))) {
+        return List.of(slotCount);
+      }
+      ends.add(start + rowLength);
+    }
+    return ends;
+  }
+
+  private List<Set<String>> listSlotNames(SqlStatement statement, StatementModel model) {
     String[] columns = model.listSlotColumns(statement.values().size());
-    List<SqlValue> values = new ArrayList<>(columns.length);
+    List<Set<String>> names = new ArrayList<>(columns.length);
     String template = statement.template();
     String[] positionalNames = listPositionalNames(template, model, columns);
     List<String> writtenColumns = listIndirectColumns(template);
@@ -85,9 +124,8 @@ final class SqlRedaction {
         columns[index] =
             findSecretColumn(
                 template.substring(
-                    Math.max(clauseStart, slotOffset - MAX_CLAUSE_LENGTH), slotOffset),
-                template.substring(
-                    slotOffset, Math.min(clauseEnd, slotOffset + MAX_CLAUSE_LENGTH)));
+                    Math.max(clauseStart, slotOffset - MAX_CLAUSE_LENGTH),
+                    Math.min(clauseEnd, slotOffset + MAX_CLAUSE_LENGTH)));
       }
       SqlValue value = statement.getValue(index);
       boolean sourceCell =
@@ -98,10 +136,21 @@ final class SqlRedaction {
                   .matcher(template)
                   .region(Math.max(0, slotOffset - MAX_OPERATOR_LENGTH), slotOffset)
                   .find();
-      values.add(
-          sourceCell ? redactAsAny(writtenColumns, value) : redactValue(columns[index], value));
+      names.add(new LinkedHashSet<>(List.of(columns[index])));
+      if (sourceCell) {
+        names.get(index).addAll(writtenColumns);
+      }
     }
-    return new SqlStatement(statement.template(), values);
+    if (Arrays.asList(positionalNames).contains("") || INDIRECT_NAME.matcher(template).find()) {
+      SlotSources.addNames(new ColumnLineage(statement, this::isRelevantName), names);
+    }
+    return names;
+  }
+
+  private boolean isRelevantName(String name) {
+    return redactor.isSensitiveField(name)
+        || SiblingNames.isLabelField(name)
+        || SiblingNames.isValueField(name);
   }
 
   private String[] listPositionalNames(String template, StatementModel model, String[] columns) {
@@ -134,72 +183,132 @@ final class SqlRedaction {
         : List.of();
   }
 
-  private SqlValue redactAsAny(List<String> columns, SqlValue value) {
-    if (value.type() == SqlValue.Type.ARRAY) {
-      return SqlValue.ofArray(
-          value.listElements().stream().map(element -> redactAsAny(columns, element)).toList());
-    }
-    return columns.stream()
-        .map(column -> redactValue(column, value))
-        .filter(redacted -> !redacted.equals(value))
-        .findFirst()
-        .orElse(value);
-  }
-
-  private List<OutputName> listOutputNames(Execution execution) {
+  private List<Set<String>> listOutputNames(Execution execution) {
     List<String> labels = execution.result().columns();
     List<StatementModel.Output> outputs = execution.model().outputs();
-    List<String> mentioned = null;
-    List<OutputName> names = new ArrayList<>(labels.size());
+    boolean indirect = INDIRECT_NAME.matcher(execution.statement().template()).find();
+    ColumnLineage lineage = null;
+    List<Set<String>> names = new ArrayList<>(labels.size());
     for (int index = 0; index < labels.size(); index++) {
-      String name = labels.get(index);
-      String textName = "";
-      if (!redactor.isSensitiveField(name)) {
-        if (outputs.size() == labels.size() && outputs.get(index).columns().size() == 1) {
-          name = outputs.get(index).columns().get(0).name();
-        } else {
-          mentioned =
-              mentioned != null
-                  ? mentioned
-                  : PositionalNames.listOutputNames(
-                      execution.statement().template(), redactor::isSensitiveField);
-          textName = mentioned.size() == labels.size() ? mentioned.get(index) : "";
-        }
+      Set<String> columnNames = new LinkedHashSet<>();
+      boolean modeled = outputs.size() == labels.size() && outputs.get(index).columns().size() == 1;
+      if (modeled && outputs.get(index).form() != StatementModel.Output.Form.COUNT) {
+        columnNames.add(outputs.get(index).columns().get(0).name());
       }
-      names.add(new OutputName(name, textName.isEmpty() ? name : textName));
+      columnNames.add(labels.get(index));
+      if (indirect || !modeled || hasCompositeCell(execution, index)) {
+        lineage =
+            lineage != null
+                ? lineage
+                : new ColumnLineage(execution.statement(), this::isRelevantName);
+        columnNames.addAll(lineage.findOutputSources(labels, index));
+      }
+      names.add(columnNames);
     }
     return names;
   }
 
-  private List<SqlValue> redactRow(List<SqlValue> row, List<OutputName> names) {
+  /** The model takes the {@code u} of {@code select u from users u} for a column. */
+  private static boolean hasCompositeCell(Execution execution, int columnIndex) {
+    return execution.result().rows().stream().anyMatch(row -> isComposite(row.get(columnIndex)));
+  }
+
+  private static boolean isComposite(SqlValue value) {
+    return value.type() == SqlValue.Type.ARRAY
+        ? value.listElements().stream().anyMatch(SqlRedaction::isComposite)
+        : value.text().startsWith("(")
+            || value.text().startsWith("{(")
+            || value.text().startsWith("{\"(");
+  }
+
+  private static List<Integer> listValueIndexes(List<Set<String>> names) {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).stream().anyMatch(SiblingNames::isValueField)) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** Returns the labels in {@code select value ... where name = ?}, whose rows have none. */
+  private Set<String> listFilterLabels(
+      SqlStatement statement, List<Set<String>> slotNames, List<Set<String>> outputNames) {
+    return listLabels(
+        statement.values(),
+        slotNames,
+        column -> outputNames.stream().noneMatch(names -> names.contains(column)));
+  }
+
+  private Set<String> listLabels(
+      List<SqlValue> row, List<Set<String>> names, Predicate<String> columnFilter) {
+    Set<String> labels = new LinkedHashSet<>();
+    for (int index = 0; index < row.size(); index++) {
+      for (String column : names.get(index)) {
+        if (SiblingNames.isLabelField(column) && columnFilter.test(column)) {
+          row.get(index).listElements().stream()
+              .map(SqlValue::text)
+              .filter(text -> redactor.isSensitiveLabel(column, text))
+              .forEach(labels::add);
+        }
+      }
+    }
+    return labels;
+  }
+
+  private List<SqlValue> redactRow(
+      List<SqlValue> row,
+      List<Set<String>> names,
+      List<Integer> valueIndexes,
+      Set<String> filterLabels) {
+    List<Set<String>> cellNames = new ArrayList<>(names);
+    Set<String> labels = valueIndexes.isEmpty() ? Set.of() : listLabels(row, names, column -> true);
+    for (int index : valueIndexes) {
+      cellNames.set(index, new LinkedHashSet<>(names.get(index)));
+      cellNames.get(index).addAll(labels);
+      cellNames.get(index).addAll(filterLabels);
+    }
     List<SqlValue> values = new ArrayList<>(row.size());
     for (int index = 0; index < row.size(); index++) {
-      SqlValue value = row.get(index);
-      OutputName name = names.get(index);
-      values.add(
-          redactValue(
-              value.type() == SqlValue.Type.TEXT ? name.forText : name.forOtherTypes, value));
+      values.add(redactAsAny(cellNames.get(index), row.get(index)));
     }
     return values;
   }
 
-  /** {@code lower(last_name)} holds personal data, and {@code count(last_name)} does not. */
-  private record OutputName(String forOtherTypes, String forText) {}
+  private SqlValue redactAsAny(Set<String> names, SqlValue value) {
+    if (value.type() == SqlValue.Type.ARRAY) {
+      return SqlValue.ofArray(
+          value.listElements().stream().map(element -> redactAsAny(names, element)).toList());
+    }
+    return redactValue(selectName(names, value), value);
+  }
+
+  /** Prefers a name under which all of {@code value} is replaced, and otherwise takes the first. */
+  private String selectName(Set<String> names, SqlValue value) {
+    String first = names.iterator().next();
+    if (names.size() == 1) {
+      return first;
+    } else if (names.contains(ColumnLineage.WHOLE_ROW) && isComposite(value)) {
+      return SECRET_NAME;
+    }
+    byte[] bytes =
+        value.type() == SqlValue.Type.BINARY
+            ? HexFormat.of().parseHex(value.text())
+            : value.text().getBytes(StandardCharsets.UTF_8);
+    return names.stream()
+        .filter(name -> redactor.coversValue(name, bytes))
+        .findFirst()
+        .orElse(first);
+  }
 
   /**
-   * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any column that
-   * its clause names. A column of personal data counts only in the same comparison or assignment.
+   * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any secret
+   * column that its clause names.
    */
-  private String findSecretColumn(String before, String after) {
-    String comparison = before.substring(before.lastIndexOf(',') + 1);
-    return Stream.concat(
-            WORD_SEPARATOR.splitAsStream(before + after).filter(redactor::isSecretField),
-            WORD_SEPARATOR
-                .splitAsStream(comparison)
-                .filter(
-                    word ->
-                        redactor.isSensitiveField(word)
-                            && COMPARISON_END.matcher(comparison).find()))
+  private String findSecretColumn(String clause) {
+    return WORD_SEPARATOR
+        .splitAsStream(clause)
+        .filter(redactor::isSecretField)
         .findFirst()
         .orElse("");
   }

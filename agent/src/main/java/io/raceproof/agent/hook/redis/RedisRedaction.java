@@ -35,7 +35,8 @@ final class RedisRedaction {
   private static final Set<String> FIELD_READS =
       Set.of("HGET", RedissonCommands.PUT, RedissonCommands.PUT_IF_ABSENT, RedissonCommands.REMOVE);
 
-  private static final Set<String> STRING_READS = Set.of("GET", "GETDEL", "GETEX", "GETSET", "GETRANGE");
+  private static final Set<String> STRING_READS =
+      Set.of("GET", "GETDEL", "GETEX", "GETSET", "GETRANGE");
 
   private static final Pattern MEMBER_READS = Pattern.compile("B?[LSZ].*");
 
@@ -88,7 +89,7 @@ final class RedisRedaction {
       Bytes name =
           fieldValue
               ? findFieldName(
- arguments.get(0), label, arguments.get(index - 1), arguments.get(index))
+                  arguments.get(0), label, arguments.get(index - 1), arguments.get(index))
               : findKeyName(command, index);
       Bytes argument = arguments.get(index);
       if (script && index >= 2 + scriptKeys.size()) {
@@ -242,7 +243,8 @@ final class RedisRedaction {
       }
       Bytes label = findLabel(pairs);
       return mapElements(
-          values, (index, value) -> redactHashValue(key, label, command.getArgument(index + 1), value));
+          values,
+          (index, value) -> redactHashValue(key, label, command.getArgument(index + 1), value));
     } else if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
       return mapElements(values, (index, value) -> redactString(command.getArgument(index), value));
     } else if (MEMBER_READS.matcher(command.name()).matches() && !command.name().equals("SET")) {
@@ -273,7 +275,8 @@ final class RedisRedaction {
           array,
           (index, element) -> {
             Bytes name = findReplyField(names, index, array.elements().size(), getText(element));
-            return redactNamedValue(name == null ? findPairName(array, label, index) : name, element);
+            return redactNamedValue(
+                name == null ? findPairName(array, label, index) : name, element);
           });
     }
     Bytes name = findReplyField(names, 0, 1, getText(reply));
@@ -281,7 +284,8 @@ final class RedisRedaction {
         name == null ? findScriptValueName(listScriptKeys(command), getText(reply)) : name, reply);
   }
 
-  private @Nullable Bytes findReplyField(ScriptNames names, int index, int fieldCount, Bytes value) {
+  private @Nullable Bytes findReplyField(
+      ScriptNames names, int index, int fieldCount, Bytes value) {
     for (List<String> fields : names.replyFields()) {
       if (fields.size() == fieldCount
           && redactor.coversValue(fields.get(index), value.unwrap())
@@ -292,7 +296,9 @@ final class RedisRedaction {
     return null;
   }
 
-  /** Returns the name of the element at {@code index}, taking {@code array} as fields and values. */
+  /**
+   * Returns the name of the element at {@code index}, taking {@code array} as fields and values.
+   */
   private @Nullable Bytes findPairName(RedisValue.Array array, @Nullable Bytes label, int index) {
     return index % 2 == 1 && array.elements().get(index - 1) instanceof RedisValue.Text field
         ? findFieldName(Bytes.EMPTY, label, field.value(), getText(array.elements().get(index)))
@@ -303,7 +309,8 @@ final class RedisRedaction {
     return redactMembers(value -> keyNames.findName(key, Role.STRING, value), reply);
   }
 
-  private RedisValue redactHashValue(Bytes key, @Nullable Bytes label, Bytes field, RedisValue reply) {
+  private RedisValue redactHashValue(
+      Bytes key, @Nullable Bytes label, Bytes field, RedisValue reply) {
     return redactMembers(value -> findFieldName(key, label, field, value), reply);
   }
 

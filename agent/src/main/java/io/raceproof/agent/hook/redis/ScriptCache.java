@@ -28,7 +28,9 @@ final class ScriptCache {
     int bodyIndex = RedisScripts.findBodyIndex(command);
     if (bodyIndex >= 0 && TOTAL_BYTES.get() < MAX_TOTAL_BYTES) {
       Bytes body = command.getArgument(bodyIndex);
-      if (body.length() < MAX_TOTAL_BYTES - TOTAL_BYTES.get() && !NAMES_BY_BODY.containsKey(body) && NAMES_BY_BODY.putIfAbsent(body, ScriptNames.parseScript(body.toUtf8())) == null) {
+      if (body.length() < MAX_TOTAL_BYTES - TOTAL_BYTES.get()
+          && !NAMES_BY_BODY.containsKey(body)
+          && NAMES_BY_BODY.putIfAbsent(body, ScriptNames.parseScript(body.toUtf8())) == null) {
         BODIES_BY_DIGEST.put(RedisScripts.computeDigest(body), body);
         TOTAL_BYTES.addAndGet(ENTRY_BYTES + body.length());
         AgentMemory.getBudget().addBytes(ENTRY_BYTES + body.length());

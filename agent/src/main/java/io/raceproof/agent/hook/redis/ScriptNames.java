@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  * @param replyFields the fields of each HGET or HMGET whose result the script returns
  * @param constants the literals that such a script may return instead
  */
-record ScriptNames(List<ArgumentName> arguments, List<List<String>> replyFields, List<String> constants) {
+record ScriptNames(
+    List<ArgumentName> arguments, List<List<String>> replyFields, List<String> constants) {
   static final ScriptNames NONE = new ScriptNames(List.of(), List.of(), List.of());
 
   private static final String LITERAL = "['\"](?<field>[\\w.:-]++)['\"]";
@@ -55,7 +56,12 @@ record ScriptNames(List<ArgumentName> arguments, List<List<String>> replyFields,
         replyFields.add(fields);
       }
     }
-    return new ScriptNames(listArgumentNames(body, fieldsByVariable), replyFields, replyFields.isEmpty() ? List.of() : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList());
+    return new ScriptNames(
+        listArgumentNames(body, fieldsByVariable),
+        replyFields,
+        replyFields.isEmpty()
+            ? List.of()
+            : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList());
   }
 
   private static List<ArgumentName> listArgumentNames(

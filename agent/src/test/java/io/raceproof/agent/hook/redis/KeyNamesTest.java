@@ -86,9 +86,15 @@ class KeyNamesTest {
     String token = redactLastArgument("HSET setting:7 name smtp_password value hunter2").toUtf8();
 
     assertThat(token).isNotEqualTo("hunter2");
-    assertThat(redactFirstReply(parseCommand("HGETALL setting:7"), createArray("value", "hunter2", "name", "smtp_password")))
+    assertThat(
+            redactFirstReply(
+                parseCommand("HGETALL setting:7"),
+                createArray("value", "hunter2", "name", "smtp_password")))
         .isEqualTo(createArray("value", token, "name", "smtp_password"));
-    assertThat(redactFirstReply(parseCommand("HMGET setting:7 name value"), createArray("smtp_password", "hunter2")))
+    assertThat(
+            redactFirstReply(
+                parseCommand("HMGET setting:7 name value"),
+                createArray("smtp_password", "hunter2")))
         .isEqualTo(createArray("smtp_password", token));
   }
 
