@@ -101,38 +101,6 @@ class HarmOracleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void silentDuplicateIsReportedUnlessItsReaderMergesIt(boolean readerMerges) {
-    ModelScenario.Request ingestion =
-        new ModelScenario.Request(
-            "/usage?account=a17&event=e52",
-            client -> {
-              if (client.get("events:a17") == null) {
-                client.append("events:a17", "e52");
-              }
-              return "ok";
-            });
-    ModelLaboratory laboratory =
-        new ModelLaboratory(Map.of(), List.of(ingestion, ingestion), false);
-    laboratory.setPage(
-        "events:a17",
-        client -> {
-          Stream<String> events =
-              Stream.of(String.valueOf(client.get("events:a17")).split(",", -1));
-          return (readerMerges ? events.distinct() : events).toList().toString();
-        });
-    HarmOracle oracle =
-        new HarmOracle(laboratory.createTrial(false), Declarations.NONE, laboratory);
-
-    List<Judgment> judgments =
-        laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
-
-    assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance))
-        .as("%s", judgments)
-        .isEqualTo(!readerMerges);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
   void severityDependsOnTheLastOfManyReaders(boolean lastReaderPays) {
     ModelLaboratory laboratory =
         new ModelLaboratory(

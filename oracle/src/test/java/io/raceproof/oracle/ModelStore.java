@@ -84,7 +84,9 @@ final class ModelStore {
                 new StoreState.Entry(
                     toResource(key),
                     new StoredValue(
-                        StoredValue.Shape.FIELDS,
+                        key.startsWith("codeset:")
+                            ? StoredValue.Shape.MEMBERS
+                            : StoredValue.Shape.FIELDS,
                         fields.entrySet().stream()
                             .map(
                                 field ->

@@ -77,6 +77,17 @@ final class SplitScenarios {
                   }
                   return "ok";
                 }),
+        ModelScenario.createTwin("a set of codes that nothing reads is topped up twice")
+            .withPages(false)
+            .withRequests(
+                "/topup?pool=",
+                List.of("p1", "p1"),
+                (client, pool) -> {
+                  if (client.get("codeset:p1") == null) {
+                    client.set("codeset:p1#c" + client.createRandom().nextInt(1_000_000), "");
+                  }
+                  return "ok";
+                }),
         ModelScenario.createTwin("a cursor passes its end, which refuses like the end itself")
             .withPages(false)
             .withValue("offset:b1", 200)

@@ -128,39 +128,6 @@ public record Probes(Comparison comparison) {
         .anyMatch(access -> access.type() == AccessType.READ || access.type() == AccessType.UPDATE);
   }
 
-  /**
-   * Whether other code uses what the actors stored in the key of {@code cell}, and all such code
-   * answers, calls and writes as it does after one serial order.
-   */
-  public boolean isIgnoredByReaders(Cell cell) {
-    if (hasUnboundReader(cell)) {
-      return false;
-    }
-    List<BoundProbe> probes = listProbes(cell);
-    return probes.stream()
-            .anyMatch(probe -> !probe.own && actsOtherwise(probe, comparison.getSeed()))
-        && comparison
-            .streamFullRuns()
-            .anyMatch(serial -> probes.stream().noneMatch(probe -> actsOtherwise(probe, serial)));
-  }
-
-  /** The keys in which the suspect run already differs from {@code reference} do not count. */
-  private boolean actsOtherwise(BoundProbe probe, Observation reference) {
-    Set<Resource> differingKeys =
-        comparison.getSuspect().listDifferences(reference).stream()
-            .filter(Cell::isState)
-            .map(Cell::getKey)
-            .collect(Collectors.toSet());
-    return haveOtherResults(
-        probe,
-        comparison.getSuspect().toExperiment(),
-        reference.toExperiment(),
-        (actual, expected) ->
-            haveOtherAnswers(actual, expected)
-                || actual.listDifferences(expected).stream()
-                    .anyMatch(other -> !differingKeys.contains(other.getKey())));
-  }
-
   /** Whether a job or a consumer is known to read keys like {@code key}. */
   public boolean hasBackgroundReader(Resource key) {
     return comparison.getLaboratory().findReaders(key).stream()

@@ -62,15 +62,13 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   private Violation doubtUnreadSurplus(Violation violation) {
     Probes probes = new Probes(comparison);
     List<Cell> cells = violation.cells();
-    String remedy = Remedies.declareCell(comparison, cells.get(0));
-    if (comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
-        && cells.stream()
-            .allMatch(cell -> isGeneratedElement(cell) && !probes.hasContentReader(cell))) {
-      return violation.withDoubt("no other code reads that", remedy);
-    }
-    return cells.stream()
-            .allMatch(cell -> cell.element() != null && probes.isIgnoredByReaders(cell))
-        ? violation.withDoubt("every known reader acts as after a serial order", remedy)
+    boolean unread =
+        comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
+            && cells.stream()
+                .allMatch(cell -> isGeneratedElement(cell) && !probes.hasContentReader(cell));
+    return unread
+        ? violation.withDoubt(
+            "no other code reads that", Remedies.declareCell(comparison, cells.get(0)))
         : violation;
   }
 
