@@ -1,0 +1,1 @@
+../../connectors/cases_redis.py

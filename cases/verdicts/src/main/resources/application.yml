@@ -1,0 +1,1 @@
+../../../../misses/src/main/resources/application.yml
