@@ -86,7 +86,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
         checkLeader(division, request.getLeaderTerm());
-        yield server.appendEntries(request).toByteArray();
+        yield server.appendEntries(limitCommitIndex(request)).toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
@@ -100,6 +100,18 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
           server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body)).toByteArray();
       default -> throw new IllegalArgumentException(method + " is not a Ratis method");
     };
+  }
+
+  /**
+   * Ratis takes a missing previous entry for entry 0, so it would commit one local entry that the
+   * request has not verified. The leader could then never replace that entry.
+   */
+  private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+            .build();
   }
 
   /**

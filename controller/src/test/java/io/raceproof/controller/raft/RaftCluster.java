@@ -164,8 +164,8 @@ final class RaftCluster implements AutoCloseable {
   }
 
   /** Ignores a repeated number, because a retried command may be committed twice. */
-  private static final class CommandList implements ReplicatedState {
-    private final CopyOnWriteArrayList<Integer> numbers = new CopyOnWriteArrayList<>();
+  static final class CommandList implements ReplicatedState {
+    final CopyOnWriteArrayList<Integer> numbers = new CopyOnWriteArrayList<>();
 
     @Override
     public void applyCommand(byte[] command) {
