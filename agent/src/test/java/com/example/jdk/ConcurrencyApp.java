@@ -247,6 +247,14 @@ public final class ConcurrencyApp {
           batched.take();
           batched.drainTo(new ArrayList<>());
         });
+    BlockingQueue<String> history = new LinkedBlockingQueue<>();
+    addIdiom("fill-history", () -> history.put("element"));
+    Runnable evict =
+        () -> {
+          history.poll();
+          mark("inner");
+        };
+    addIdiom("evict-history", () -> pool.submit(evict).get());
   }
 
   private void addWorker(String name, Action send, Action receive) {

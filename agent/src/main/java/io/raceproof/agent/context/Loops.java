@@ -75,13 +75,20 @@ public final class Loops {
   /** Starts a worker's iteration for an element that was queued with {@code handedOver}. */
   public static void receiveElement(@Nullable Task handedOver) {
     Activation top = ThreadContext.getCurrent().top;
-    if (isQueueWorker(top)) {
+    if (isQueueWorker(top) && !keepsOwnTask(top, handedOver)) {
       Tracer.endIteration();
       top.iteration = handedOver == null ? null : new Iteration(handedOver, null, null);
     } else if (handedOver != null) {
       handedOver.end();
       Tracer.join(handedOver);
     }
+  }
+
+  /** A task of an open request stays in it, unless another open request has queued the element. */
+  private static boolean keepsOwnTask(Activation top, @Nullable Task handedOver) {
+    return top.iteration == null
+        && Tracer.isInsideEntry()
+        && (handedOver == null || handedOver.scope.isDetached());
   }
 
   private static boolean isQueueWorker(Activation top) {

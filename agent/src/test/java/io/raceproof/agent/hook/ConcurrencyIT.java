@@ -105,6 +105,15 @@ class ConcurrencyIT {
   }
 
   @Test
+  void taskThatTakesAnAnsweredRequestsElementStaysInItsTrace() throws Exception {
+    findMark("fill-history", "after");
+    app.waitForEvent(exchanges.get("fill-history"), EventKind.ENTRY, "/fill-history");
+
+    assertThat(precedes(findMark("evict-history", "inner"), findMark("evict-history", "after")))
+        .isTrue();
+  }
+
+  @Test
   void workAfterTheResponseIsDetached() throws Exception {
     assertThat(findMark("after-response", "inner").task().detached()).isTrue();
     assertThat(findMark("after-response", "after").task().detached()).isFalse();
