@@ -1,5 +1,6 @@
 package com.example.grpc;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -14,6 +15,7 @@ public final class Accounts {
   private static final String FILE =
       """
       name: 'accounts.proto' syntax: 'proto3' dependency: 'google/protobuf/timestamp.proto'
+      dependency: 'google/protobuf/any.proto'
       enum_type { name: 'State' value { name: 'OPEN' number: 0 } value { name: 'CLOSED' number: 1 } }
       message_type {
         name: 'Account'
@@ -28,6 +30,7 @@ public final class Accounts {
         field { name: 'parent' number: 9 type: TYPE_MESSAGE type_name: 'Account' }
         field { name: 'tags' number: 10 type: TYPE_MESSAGE type_name: 'TagsEntry' label: LABEL_REPEATED }
         field { name: 'opened' number: 11 type: TYPE_MESSAGE type_name: 'google.protobuf.Timestamp' }
+        field { name: 'details' number: 12 type: TYPE_MESSAGE type_name: 'google.protobuf.Any' }
         nested_type {
           name: 'TagsEntry' options { map_entry: true }
           field { name: 'key' number: 1 type: TYPE_STRING }
@@ -51,7 +54,9 @@ public final class Accounts {
       FileDescriptor file =
           FileDescriptor.buildFrom(
               TextFormat.parse(FILE, FileDescriptorProto.class),
-              new FileDescriptor[] {Timestamp.getDescriptor().getFile()});
+              new FileDescriptor[] {
+                Timestamp.getDescriptor().getFile(), Any.getDescriptor().getFile()
+              });
       return DynamicMessage.getDefaultInstance(file.findMessageTypeByName("Account"));
     } catch (IOException | DescriptorValidationException e) {
       throw new IllegalStateException(e);

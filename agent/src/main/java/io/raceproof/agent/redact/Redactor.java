@@ -3,6 +3,7 @@ package io.raceproof.agent.redact;
 import io.raceproof.payload.format.ProtobufFormat;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
@@ -158,14 +159,15 @@ public final class Redactor {
   }
 
   /** Returns null if {@code message} does not parse although its schema may name a secret field. */
-  public byte @Nullable [] redactMessage(MessageSchema schema, byte[] message) {
+  public byte @Nullable [] redactMessage(
+      MessageSchema schema, SchemaResolver resolver, byte[] message) {
     if (tokenizer == null) {
       return message;
     } else if (WireField.parseMessage(Bytes.wrap(message)) == null) {
       return schema.types().isEmpty() ? redactValue(message) : null;
     }
     byte[] redacted =
-        new ProtobufFormat(schema, startRedaction(tokenizer))
+        new ProtobufFormat(schema, resolver, startRedaction(tokenizer))
             .visitDocument(message, 0, message.length);
     return redacted == null ? message : redacted;
   }

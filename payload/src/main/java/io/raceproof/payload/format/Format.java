@@ -1,6 +1,7 @@
 package io.raceproof.payload.format;
 
 import io.raceproof.payload.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import org.jspecify.annotations.Nullable;
 
 /** A document format or a wrapping encoding that is recognizable from its bytes. */
@@ -94,7 +95,8 @@ public enum Format {
       case MULTIPART -> MultipartFormat.visitDocument(text, start, end, visitor);
       case XML -> new XmlFormat(text, start, end, visitor).visitDocument();
       case PROTOBUF ->
-          new ProtobufFormat(MessageSchema.UNKNOWN, visitor).visitDocument(text, start, end);
+          new ProtobufFormat(MessageSchema.UNKNOWN, SchemaResolver.NONE, visitor)
+              .visitDocument(text, start, end);
       case JAVA_SERIALIZATION -> SerializationFormat.visitDocument(text, start, end, visitor);
       case GZIP -> Compression.GZIP.visitDocument(text, start, end, visitor);
       case ZLIB -> Compression.DEFLATE.visitDocument(text, start, end, visitor);

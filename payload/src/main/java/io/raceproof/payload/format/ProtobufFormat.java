@@ -6,6 +6,7 @@ import io.raceproof.payload.format.DocumentVisitor.ValueType;
 import io.raceproof.payload.protobuf.MessageSchema;
 import io.raceproof.payload.protobuf.MessageSchema.Kind;
 import io.raceproof.payload.protobuf.MessageSchema.Member;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.protobuf.WireField.WireType;
 import io.raceproof.protocol.codec.Bytes;
@@ -19,11 +20,20 @@ public final class ProtobufFormat {
   /** Nearly every message has a control character among its first tags and lengths. */
   private static final int PROBED_LENGTH = 4;
 
+  private static final Member ROOT = new Member("", Kind.MESSAGE, 0, false);
+  private static final int PACKED_FIELD_NUMBER = 2;
+
+  /** Stands for each field of a packed message without a schema, since any may be a secret. */
+  private static final Member UNRESOLVED =
+      new Member("secret", Kind.MESSAGE, MessageSchema.UNKNOWN_TYPE, false);
+
   private final MessageSchema schema;
+  private final SchemaResolver resolver;
   private final DocumentVisitor visitor;
 
-  public ProtobufFormat(MessageSchema schema, DocumentVisitor visitor) {
+  public ProtobufFormat(MessageSchema schema, SchemaResolver resolver, DocumentVisitor visitor) {
     this.schema = schema;
+    this.resolver = resolver;
     this.visitor = visitor;
   }
 
@@ -45,7 +55,7 @@ public final class ProtobufFormat {
         WireField.parseMessage(Bytes.wrap(Arrays.copyOfRange(text, start, end)));
     return fields == null
         ? visitor.visitValue(ValueType.UNPARSED, text, start, end)
-        : visitMessage(fields, new Member("", Kind.MESSAGE, 0, false), 0);
+        : visitMessage(fields, ROOT, 0);
   }
 
   private byte @Nullable [] visitMessage(List<WireField> fields, Member owner, int depth) {
@@ -54,17 +64,23 @@ public final class ProtobufFormat {
     visitor.beginFields();
     for (int index = 0; index < fields.size(); index++) {
       WireField field = fields.get(index);
-      Member member = members.get(field.number());
+      Member member = owner.equals(UNRESOLVED) ? UNRESOLVED : members.get(field.number());
       // A map entry's key names its value.
       byte[] name =
           owner.kind() == Kind.MAP && index == 1
               ? fields.get(0).content().unwrap()
               : (member == null ? Integer.toString(field.number()) : member.name()).getBytes(UTF_8);
       visitor.visitName(name, 0, name.length);
-      WireField replacement =
-          field.type() == WireType.DELIMITED
-              ? visitContent(field, member, depth)
-              : visitNumber(field, member == null ? Kind.INTEGER : member.kind());
+      WireField replacement;
+      if (field.type() != WireType.DELIMITED) {
+        replacement =
+            visitNumber(
+                field, member == null || member.equals(UNRESOLVED) ? Kind.INTEGER : member.kind());
+      } else if (field.number() == PACKED_FIELD_NUMBER && isAny(members)) {
+        replacement = visitPackedMessage(field, fields.get(0).content().toUtf8(), depth);
+      } else {
+        replacement = visitContent(field, member, depth);
+      }
       changed |= replacement != null;
       fields.set(index, replacement == null ? field : replacement);
     }
@@ -72,11 +88,35 @@ public final class ProtobufFormat {
     return changed ? WireField.encodeMessage(fields).unwrap() : null;
   }
 
+  private static boolean isAny(Map<Integer, Member> members) {
+    return members.values().stream()
+        .map(Member::name)
+        .toList()
+        .equals(List.of("type_url", "value"));
+  }
+
+  private @Nullable WireField visitPackedMessage(WireField field, String typeUrl, int depth) {
+    MessageSchema packed = resolver.findSchema(typeUrl.substring(typeUrl.lastIndexOf('/') + 1));
+    if (packed != null) {
+      return new ProtobufFormat(packed, resolver, visitor).visitNested(field, ROOT, depth);
+    }
+    return visitNested(field, UNRESOLVED, depth);
+  }
+
   private @Nullable WireField visitContent(WireField field, @Nullable Member member, int depth) {
     boolean message =
-        member != null && (member.kind() == Kind.MESSAGE || member.kind() == Kind.MAP);
+        member != null
+            && (member.kind() == Kind.MESSAGE || member.kind() == Kind.MAP)
+            && !(member.equals(UNRESOLVED) && field.isText());
+    return visitNested(field, message ? member : null, depth);
+  }
+
+  /** Visits the content as a message of {@code member}'s type if it is one, or else as a string. */
+  private @Nullable WireField visitNested(WireField field, @Nullable Member member, int depth) {
     List<WireField> fields =
-        message && depth < WireField.MAX_DEPTH ? WireField.parseMessage(field.content()) : null;
+        member != null && depth < WireField.MAX_DEPTH
+            ? WireField.parseMessage(field.content())
+            : null;
     byte[] content = field.content().unwrap();
     byte[] replacement =
         member != null && fields != null

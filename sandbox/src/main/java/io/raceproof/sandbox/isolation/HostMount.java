@@ -87,7 +87,8 @@ record HostMount(Kind kind, Path path) {
     Set<Path> realPaths = new HashSet<>();
     for (Path path : paths) {
       if (path.isAbsolute() && Files.exists(path)) {
-        realPaths.add(path.toRealPath());
+        // Unlike toRealPath, this accepts a path that another process deletes meanwhile.
+        realPaths.add(path.toFile().getCanonicalFile().toPath());
       }
     }
     return realPaths;

@@ -1,5 +1,6 @@
 package io.raceproof.server.local;
 
+import io.raceproof.server.node.Node;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class PrivateLocations {
   private PrivateLocations() {}
 
-  /** Includes the data directories beside {@code dataDirectory}, as of a local cluster's nodes. */
+  /**
+   * Includes the data directories beside {@code dataDirectory}, as of a local cluster's nodes.
+   * Without {@code dataDirectory}, includes those of the running nodes.
+   */
   public static List<Path> listPaths(
       @Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
     Path stateDirectory = Installation.getCurrent().stateDirectory();
@@ -26,11 +30,13 @@ public final class PrivateLocations {
     if (!defaultCredentials.isEmpty()) {
       paths.add(Path.of(defaultCredentials).toAbsolutePath());
     }
-    if (dataDirectory != null) {
+    if (dataDirectory == null) {
+      paths.addAll(RunningNodes.listDataDirectories());
+    } else {
       paths.add(dataDirectory.toAbsolutePath());
       File parent = dataDirectory.toAbsolutePath().resolve("..").normalize().toFile();
       for (File sibling : Objects.requireNonNullElse(parent.listFiles(), new File[0])) {
-        if (new File(sibling, "node.lock").exists()) {
+        if (new File(sibling, Node.LOCK_FILE_NAME).exists()) {
           paths.add(sibling.toPath());
         }
       }

@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class Node implements AutoCloseable {
+  public static final String LOCK_FILE_NAME = "node.lock";
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
@@ -128,7 +129,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void lockDataDirectory() throws IOException {
-    Path file = Files.createDirectories(options.dataDirectory()).resolve("node.lock");
+    Path file = Files.createDirectories(options.dataDirectory()).resolve(LOCK_FILE_NAME);
     FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     components.push(channel);

@@ -9,6 +9,7 @@ import io.raceproof.server.local.Installation;
 import io.raceproof.server.testing.Script;
 import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -72,13 +73,13 @@ class CommandLineIT {
   }
 
   @Test
-  void doctorHidesItsCredentialsFromTheService() throws IOException {
+  void doctorHidesItsCredentialsAndARunningNodesDataFromTheService() throws IOException {
     assumeTrue(Isolation.detectAvailable() != Isolation.NONE);
     script.readOutput("credentials", "create", "--output", "keys", "--hosts", "127.0.0.1");
     Files.writeString(
         directory.resolve("service.sh"),
         """
-        for file in service.sh keys/admin.token; do
+        for file in service.sh keys/admin.token data/blob; do
           if test -s $file; then echo "$file is readable"; else echo "$file is hidden"; fi
         done
         exit 1
@@ -87,8 +88,13 @@ class CommandLineIT {
         directory.resolve("service.yaml"),
         "services: {orders: {command: [sh, service.sh], port: 8080}}");
 
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    Files.writeString(dataDirectory.resolve("blob"), "proof");
+
     // A bound socket that does not listen refuses the connection to the cluster.
-    try (Socket socket = new Socket()) {
+    try (Socket socket = new Socket();
+        OutputStream nodeLock = Files.newOutputStream(dataDirectory.resolve("node.lock"))) {
+      nodeLock.flush();
       socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Script.Result result =
           script.runCommand(
@@ -99,7 +105,7 @@ class CommandLineIT {
 
       assertThat(result.output())
           .as(result.errors())
-          .contains("service.sh is readable", "admin.token is hidden");
+          .contains("service.sh is readable", "admin.token is hidden", "blob is hidden");
     }
   }
 

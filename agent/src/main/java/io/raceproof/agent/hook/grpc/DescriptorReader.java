@@ -21,11 +21,14 @@ final class DescriptorReader {
   private DescriptorReader() {}
 
   static MessageSchema readSchema(@Nullable Object prototype) {
-    if (!(prototype instanceof Message message)) {
-      return MessageSchema.UNKNOWN;
-    }
+    return prototype instanceof Message message
+        ? readType(message.getDescriptorForType())
+        : MessageSchema.UNKNOWN;
+  }
+
+  static MessageSchema readType(Descriptor root) {
     DescriptorReader reader = new DescriptorReader();
-    reader.descriptors.add(message.getDescriptorForType());
+    reader.descriptors.add(root);
     List<Map<Integer, Member>> types = new ArrayList<>();
     while (types.size() < reader.descriptors.size()) {
       types.add(reader.readMembers(reader.descriptors.get(types.size())));

@@ -6,6 +6,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.payload.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,10 +17,15 @@ final class MessageType {
   private static final WeakIdentityMap<Marshaller<?>, MessageType> TYPES = new WeakIdentityMap<>();
 
   private final MessageSchema schema;
+  private final SchemaResolver resolver;
   private final String schemaHeader;
 
   private MessageType(Marshaller<?> marshaller) {
     schema = readSchema(marshaller);
+    resolver =
+        marshaller instanceof PrototypeMarshaller<?> typed && !schema.types().isEmpty()
+            ? ImportedTypes.createResolver(typed.getMessagePrototype())
+            : SchemaResolver.NONE;
     schemaHeader = schema.format(MAX_SCHEMA_LENGTH);
   }
 
@@ -38,8 +44,9 @@ final class MessageType {
       body.setRedaction((content, redactor) -> null);
       return;
     }
-    MessageSchema schema = TYPES.computeIfAbsent(marshaller, MessageType::new).schema;
-    body.setRedaction((content, redactor) -> redactor.redactMessage(schema, content));
+    MessageType type = TYPES.computeIfAbsent(marshaller, MessageType::new);
+    body.setRedaction(
+        (content, redactor) -> redactor.redactMessage(type.schema, type.resolver, content));
     try (InputStream stream = marshaller.stream(message)) {
       byte[] content = stream.readAllBytes();
       body.append(content, 0, content.length);

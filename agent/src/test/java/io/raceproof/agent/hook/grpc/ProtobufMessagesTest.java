@@ -3,10 +3,12 @@ package io.raceproof.agent.hook.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.grpc.Accounts;
+import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProtobufMessagesTest {
   private static final String CARD = "4111111111111111";
   private static final MessageSchema SCHEMA = DescriptorReader.readSchema(Accounts.PROTOTYPE);
+  private static final SchemaResolver RESOLVER = ImportedTypes.createResolver(Accounts.PROTOTYPE);
   private static final String ACCOUNT =
       "name: 'ann' state: CLOSED balance: -5 tags { key: 'tier' value: 'gold' }"
           + " opened { seconds: 1800000000 nanos: 5000000 }";
@@ -59,7 +62,9 @@ class ProtobufMessagesTest {
     byte[] message = encodeAccount(template.formatted(CARD, 737, "hunter2", "opensesame"));
 
     Message redacted =
-        Accounts.PROTOTYPE.getParserForType().parseFrom(redactor.redactMessage(SCHEMA, message));
+        Accounts.PROTOTYPE
+            .getParserForType()
+            .parseFrom(redactor.redactMessage(SCHEMA, RESOLVER, message));
 
     Object[] tokens =
         Stream.of(CARD, "737", "hunter2", "opensesame")
@@ -71,12 +76,38 @@ class ProtobufMessagesTest {
     assertThat(redacted).isEqualTo(Accounts.parseAccount(template.formatted(tokens)));
   }
 
+  @Test
+  void redactsAPackedMessageByTheNamesOfItsImportedType() throws IOException {
+    String template = "name: 'ann' password: '%s'";
+
+    assertThat(
+            redactor.redactMessage(
+                SCHEMA, RESOLVER, packAccount("Account", template.formatted("opensesame"))))
+        .isEqualTo(packAccount("Account", template.formatted(createToken("opensesame"))));
+  }
+
+  @Test
+  void redactsEveryTextOfAPackedMessageOfAnUnknownType() throws IOException {
+    String template = "password: '%s' state: CLOSED cvv: %s parent { note: '%s' }";
+
+    assertThat(
+            redactor.redactMessage(
+                SCHEMA,
+                RESOLVER,
+                packAccount("other.Login", template.formatted("opensesame", 7371, "hunter"))))
+        .isEqualTo(
+            packAccount(
+                "other.Login",
+                template.formatted(
+                    createToken("opensesame"), createToken("7371"), createToken("hunter"))));
+  }
+
   /** The tag of field 6 is the character {@code 0}. */
   @Test
   void redactsACardNumberBeforeADigitTagWithoutASchema() throws IOException {
     byte[] message = encodeAccount("note: '" + CARD + "' cvv: 1");
 
-    assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, message))
+    assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, SchemaResolver.NONE, message))
         .isEqualTo(encodeAccount("note: '" + redactor.redactText(CARD) + "' cvv: 1"));
   }
 
@@ -89,8 +120,29 @@ class ProtobufMessagesTest {
       message[random.nextInt(message.length)] = (byte) random.nextInt();
 
       assertThat(renderJson(message, SCHEMA.format(1024))).isNotEmpty();
-      assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, message)).isEqualTo(message);
+      assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, SchemaResolver.NONE, message))
+          .isEqualTo(message);
     }
+  }
+
+  private String createToken(String secret) {
+    String token =
+        Bytes.wrap(redactor.redactField("password", Bytes.ofUtf8(secret).unwrap())).toUtf8();
+    assertThat(token).isNotEqualTo(secret);
+    return token;
+  }
+
+  /** Returns an account whose {@code details} hold the account {@code text} as {@code typeName}. */
+  private static byte[] packAccount(String typeName, String text) throws IOException {
+    Any packed =
+        Any.newBuilder()
+            .setTypeUrl("type.googleapis.com/" + typeName)
+            .setValue(Accounts.parseAccount(text).toByteString())
+            .build();
+    return Accounts.PROTOTYPE.toBuilder()
+        .setField(Accounts.PROTOTYPE.getDescriptorForType().findFieldByName("details"), packed)
+        .build()
+        .toByteArray();
   }
 
   private static byte[] encodeAccount(String text) throws IOException {
