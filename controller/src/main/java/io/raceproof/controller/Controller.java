@@ -1,5 +1,7 @@
 package io.raceproof.controller;
 
+import io.raceproof.protocol.json.Json;
+import io.raceproof.controller.leader.FormatUpgrader;
 import io.raceproof.controller.blob.BlobDirectory;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.ReplicatedBlobStore;
@@ -42,6 +44,7 @@ public final class Controller implements Closeable {
   private final Supplier<Configuration> configuration;
   private final PeriodicTask maintenance;
   private final PeriodicTask blobMaintenance;
+  private final PeriodicTask formatUpgrade;
   private @Nullable LeaderServices services;
   private long servicesTerm;
 
@@ -69,6 +72,12 @@ public final class Controller implements Closeable {
     blobs = new ReplicatedBlobStore(localBlobs, new BlobGroup(), transport);
     blobMaintenance =
         PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, blobs::runMaintenance);
+    FormatUpgrader upgrader = new FormatUpgrader(raft, state, transport);
+    formatUpgrade = PeriodicTask.start("format-upgrade", MAINTENANCE_INTERVAL, () -> {
+      if (isLeader() && !state.isUpgraded()) {
+        upgrader.upgradeIfSupported(raft.getStatus().voters());
+      }
+    });
     maintenance =
         PeriodicTask.start(
             "controller-maintenance",
@@ -85,6 +94,9 @@ public final class Controller implements Closeable {
   }
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
+    if (method == PeerMethod.GET_FORMAT_VERSION) {
+ return Json.encodeValue(ControllerState.FORMAT_VERSION);
+}
     return method.isBlobMethod()
         ? blobs.handleRequest(method, request)
         : raft.handlePeerRequest(method, request);
@@ -140,6 +152,7 @@ public final class Controller implements Closeable {
 
   @Override
   public void close() throws IOException {
+    formatUpgrade.close();
     maintenance.close();
     blobMaintenance.close();
     blobs.close();

@@ -60,7 +60,7 @@ final class Announcements {
       Finding finding = describer.apply(group);
       if (finding.state() == FindingState.SUPPRESSED) {
         group.reports().stream()
-            .filter(Report::isAnnounced)
+            .filter(report -> report.isAnnounced() && state.isUpgraded())
             .forEach(
                 report ->
                     commands.add(

@@ -58,6 +58,9 @@ final class LostBlobReviewer {
   }
 
   private Optional<StateCommand> findUpdate(ControllerState state, Set<BlobId> lostIds) {
+    if (!state.isUpgraded()) {
+ return Optional.empty();
+}
     List<String> restoredReportIds = new ArrayList<>();
     Set<BlobId> unhandledIds = new HashSet<>(lostIds);
     List<BlobId> neededIds = new ArrayList<>();

@@ -25,15 +25,20 @@ import java.util.concurrent.locks.ReentrantLock;
  * <p>A snapshot is a version byte and a length-prefixed JSON document. Candidates and proofs are
  * blobs outside the state, which holds their ids.
  *
+ * <p>Replicas of two releases apply the same log during an upgrade. The state therefore keeps the
+ * fields and transitions of version 2 until {@link StateCommand.UpgradeFormat}.
+ *
  * <p>Callers hold {@link #getLock} while they use any of its parts.
  */
 public final class ControllerState implements ReplicatedState {
-  static final byte FORMAT_VERSION = 2;
+  public static final byte FORMAT_VERSION = 3;
+  static final byte PREVIOUS_FORMAT_VERSION = 2;
 
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final StateMigration migration;
   private final AtomicBoolean erasureRequested = new AtomicBoolean();
   private Tables tables = Tables.createEmpty();
+  private volatile boolean upgraded;
 
   private record Tables(
       Membership membership,
@@ -65,6 +70,11 @@ public final class ControllerState implements ReplicatedState {
 
   public ReentrantLock getLock() {
     return lock;
+  }
+
+  /** Whether the transitions of {@link #FORMAT_VERSION} apply. Needs no lock. */
+  public boolean isUpgraded() {
+    return upgraded;
   }
 
   public Membership getMembership() {
@@ -131,8 +141,8 @@ public final class ControllerState implements ReplicatedState {
     byte[] json = Arrays.copyOfRange(bytes, 1, bytes.length);
     StateCommand command =
         Json.decodeValue(
-            isCurrentVersion(bytes[0]) ? json : migration.upgradeCommand(json), StateCommand.class);
-    runLocked(() -> applyTransition(command));
+            checkVersion(bytes[0]) == 1 ? migration.upgradeCommand(json) : json, StateCommand.class);
+    runLocked(() -> applyTransition(upgraded ? command : StateMigration.omitVersion3Fields(command)));
   }
 
   private void applyTransition(StateCommand command) {
@@ -179,6 +189,8 @@ public final class ControllerState implements ReplicatedState {
           .ifPresent(report -> report.setAnnounced(!mark.cleared()));
     } else if (command instanceof StateCommand.UpdateLostBlobs update) {
       new LostBlobTransition(this, update).applyUpdate();
+    } else if (command instanceof StateCommand.UpgradeFormat) {
+      upgraded = true;
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());
     }
@@ -189,7 +201,7 @@ public final class ControllerState implements ReplicatedState {
   public void writeSnapshot(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     byte[] json = Json.encodeValue(tables);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(upgraded ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION);
     output.writeInt(json.length);
     output.write(json);
   }
@@ -197,19 +209,26 @@ public final class ControllerState implements ReplicatedState {
   @Override
   public void readSnapshot(InputStream stream) throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    boolean current = isCurrentVersion(input.readByte());
+    byte version = checkVersion(input.readByte());
     byte[] json = input.readNBytes(input.readInt());
     Tables decoded =
-        Json.decodeValue(current ? json : migration.upgradeSnapshot(json, input), Tables.class);
-    runLocked(() -> tables = decoded);
+        Json.decodeValue(version == 1 ? migration.upgradeSnapshot(json, input) : json, Tables.class);
+    replaceTables(decoded, version);
   }
 
   @Override
   public void resetState() {
-    runLocked(() -> tables = Tables.createEmpty());
+    replaceTables(Tables.createEmpty(), PREVIOUS_FORMAT_VERSION);
   }
 
-  private static boolean isCurrentVersion(byte version) throws IOException {
+  private void replaceTables(Tables replacement, byte version) {
+    runLocked(() -> {
+      tables = replacement;
+      upgraded = version == FORMAT_VERSION;
+    });
+  }
+
+  private static byte checkVersion(byte version) throws IOException {
     if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
           "controller state has format version "
@@ -217,6 +236,6 @@ public final class ControllerState implements ReplicatedState {
               + "; this release reads versions 1 to "
               + FORMAT_VERSION);
     }
-    return version == FORMAT_VERSION;
+    return version;
   }
 }

@@ -30,16 +30,16 @@ final class KeptCandidates {
     return candidates.stream().mapToLong(kept -> kept.job().candidate().byteCount()).sum();
   }
 
-  void addCandidate(KeptCandidate added) {
+  void addCandidate(KeptCandidate added, boolean prefersUndecided) {
     boolean retried = containsWitness(added.job().witness());
     candidates.removeIf(
         kept ->
             kept.job().witness().equals(added.job().witness())
-                || (isSameClass(kept, added.job()) && isReplacedBy(kept, added)));
+                || (isSameClass(kept, added.job()) && isReplacedBy(kept, added, prefersUndecided)));
     candidates.add(0, retried ? added.withStage(KeptCandidate.Stage.RETRIED) : added);
     candidates.sort(
         Comparator.comparing((KeptCandidate kept) -> kept.state() != FindingState.CONFIRMED)
-            .thenComparing(kept -> kept.state() != FindingState.INCONCLUSIVE)
+            .thenComparing(kept -> prefersUndecided && kept.state() != FindingState.INCONCLUSIVE)
             .thenComparing(kept -> kept.job().witness().anomaly()));
     candidates.subList(Math.min(MAX_COUNT, candidates.size()), candidates.size()).clear();
   }
@@ -66,9 +66,9 @@ final class KeptCandidates {
   }
 
   /** A benign verdict, like a refutation, does not decide another witness's anomaly. */
-  private static boolean isReplacedBy(KeptCandidate kept, KeptCandidate added) {
+  private static boolean isReplacedBy(KeptCandidate kept, KeptCandidate added, boolean prefersUndecided) {
     return kept.state() != FindingState.CONFIRMED
-        && !(kept.state() == FindingState.INCONCLUSIVE
+        && !(prefersUndecided && kept.state() == FindingState.INCONCLUSIVE
             && added.state() == FindingState.BENIGN
             && kept.job().witnessClass().isAnomalous());
   }

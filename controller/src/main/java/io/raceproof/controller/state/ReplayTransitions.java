@@ -21,12 +21,14 @@ final class ReplayTransitions {
   private final JobTable jobs;
   private final ReportTable reports;
   private final DeletionTable deletions;
+  private final boolean upgraded;
 
   ReplayTransitions(ControllerState state) {
     signatures = state.getSignatures();
     jobs = state.getJobs();
     reports = state.getReports();
     deletions = state.getDeletions();
+    upgraded = state.isUpgraded();
   }
 
   void addOccurrences(StateCommand.Occurrences occurrences) {
@@ -140,7 +142,7 @@ final class ReplayTransitions {
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
     boolean retry = signatures.isRetry(job);
-    signatures.recordVerdict(history, job, command);
+    signatures.recordVerdict(history, job, command, upgraded);
     if (retry && command.verdict() instanceof Verdict.Benign benign) {
       history
           .findReport(reports)
@@ -200,7 +202,7 @@ final class ReplayTransitions {
     Map<String, Report.ProofSummary> previousProofs = new LinkedHashMap<>();
     related.forEach(report -> previousProofs.put(report.getId(), report.getProof()));
     Report report = command.inputs() == null ? reports.mergeReports(summary) : related.get(0);
-    report.addProof(summary, command);
+    report.addProof(summary, command, upgraded);
     previousProofs.forEach(
         (reportId, previous) -> {
           if (!previous.equals(report.getProof())) {
@@ -213,7 +215,7 @@ final class ReplayTransitions {
 
   /** A fix may be partial, so the signatures of a fixed report become new again. */
   private void completeRerun(Report report, StateCommand.CompleteJob command) {
-    report.recordRerun(command);
+    report.recordRerun(command, upgraded);
     if (report.isFixed()) {
       removeSignatures(report);
     }

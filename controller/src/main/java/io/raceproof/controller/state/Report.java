@@ -282,7 +282,7 @@ public final class Report {
    * Adds a proof on the given builds. It becomes the shown one if it reopens the report, is more
    * severe, or is the first that production ran.
    */
-  void addProof(ProofSummary added, StateCommand.ConfirmJob command) {
+  void addProof(ProofSummary added, StateCommand.ConfirmJob command, boolean upgraded) {
     added.diagnosis().resources().stream()
         .findFirst()
         .ifPresent(key -> addContestedKey(added.witness().signature().patternId(), key));
@@ -297,7 +297,7 @@ public final class Report {
         || proofLost
         || added.equals(proof)
         || isStronger(added.diagnosis().severity(), added.evidence())) {
-      announced &= added.diagnosis().severity().compareTo(getSeverity()) <= 0;
+      announced &= !upgraded || added.diagnosis().severity().compareTo(getSeverity()) <= 0;
       proof = added;
       proofLost = false;
       buildFingerprints = new TreeMap<>(command.buildFingerprints());
@@ -326,20 +326,22 @@ public final class Report {
     markReproduced(rerun.at());
   }
 
-  void recordRerun(StateCommand.CompleteJob rerun) {
+  void recordRerun(StateCommand.CompleteJob rerun, boolean upgraded) {
     linesHash = null;
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
-    undecided = verdict instanceof Verdict.Inconclusive;
+    if (upgraded) {
+ undecided = verdict instanceof Verdict.Inconclusive;
     rerunSettingsFingerprint = rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
-    if (undecided) {
+    }
+    if (verdict instanceof Verdict.Inconclusive) {
       rerunNote =
           "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
     } else if (verdict instanceof Verdict.Benign) {
       markBenign(verdict.describeReason());
     } else {
       fixed = true;
-      benign = false;
+      benign &= !upgraded;
       rerunNote = "the catalog's new build is free of the harm: " + verdict.describeReason();
     }
   }

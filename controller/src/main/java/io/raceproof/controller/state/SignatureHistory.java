@@ -74,10 +74,9 @@ public final class SignatureHistory {
   }
 
   /**
-   * Whether a release that did not sample reported signatures dropped {@code witness}. Its log
-   * entries must keep that effect, or replicas that start from different snapshots would differ.
+   * Whether version 2, which does not sample reported signatures, drops {@code witness}.
    */
-  boolean isProven(Witness witness, ReportTable reports) {
+  public boolean isProven(Witness witness, ReportTable reports) {
     return findReport(reports)
         .filter(report -> report.getState() != FindingState.BENIGN)
         .filter(
@@ -247,12 +246,11 @@ public final class SignatureHistory {
               "",
               "",
               command.buildFingerprints(),
-              command.inputs(),
-              KeptCandidate.Stage.FIRST_VERDICT));
+              command.inputs(), KeptCandidate.Stage.FIRST_VERDICT), /* prefersUndecided= */ false);
     }
   }
 
-  void recordVerdict(Job job, StateCommand.CompleteJob command) {
+  void recordVerdict(Job job, StateCommand.CompleteJob command, boolean upgraded) {
     Verdict verdict = command.verdict();
     ReplayInputs inputs = command.inputs();
     ClassHistory history = getClassHistory(job.witness());
@@ -277,8 +275,7 @@ public final class SignatureHistory {
               verdict.describeReason(),
               verdict instanceof Verdict.Inconclusive undecided ? undecided.remedy() : "",
               command.buildFingerprints(),
-              inputs,
-              KeptCandidate.Stage.FIRST_VERDICT));
+              inputs, KeptCandidate.Stage.FIRST_VERDICT), /* prefersUndecided= */ upgraded);
     }
     if (verdict instanceof Verdict.Refuted
         || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {

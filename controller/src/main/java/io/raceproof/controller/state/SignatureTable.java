@@ -106,8 +106,8 @@ public final class SignatureTable {
         .isPresent();
   }
 
-  void recordVerdict(SignatureHistory history, Job job, StateCommand.CompleteJob command) {
-    updateHistory(history, () -> history.recordVerdict(job, command));
+  void recordVerdict(SignatureHistory history, Job job, StateCommand.CompleteJob command, boolean upgraded) {
+    updateHistory(history, () -> history.recordVerdict(job, command, upgraded));
     long lineageId = history.getIdentity().conflict().lineageId();
     if ((command.verdict() instanceof Verdict.Refuted
             || command.verdict() instanceof Verdict.Benign)

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
   @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
   @JsonSubTypes.Type(value = StateCommand.UpdateLostBlobs.class, name = "update_lost_blobs"),
+  @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
 public sealed interface StateCommand {
@@ -121,8 +122,7 @@ public sealed interface StateCommand {
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
 
-  /** {@code id} is a report's or a signature's. */
-  /** {@code at} is absent in the logs of earlier releases, which kept no record of a deletion. */
+  /** {@code id} is a report's or a signature's. Version 2 has no {@code at} and records no deletion. */
   record DeleteFinding(String id, @Nullable Instant at) implements StateCommand {}
 
   /** With {@code cleared}, the report is to be announced again. */
@@ -136,6 +136,9 @@ public sealed interface StateCommand {
   record UpdateLostBlobs(List<BlobId> lostIds, List<String> restoredReportIds, Instant at)
       implements StateCommand {}
 
+  /** Enables version 3. A replica of an earlier release stops at its version byte. */
+  record UpgradeFormat() implements StateCommand {}
+
   record ProbeAnswer(long emitterId, String collectorId) {}
 
   /** New occurrences of one signature. */
@@ -147,7 +150,7 @@ public sealed interface StateCommand {
   default byte[] encode() {
     byte[] json = Json.encodeValue(this);
     return ByteBuffer.allocate(1 + json.length)
-        .put(ControllerState.FORMAT_VERSION)
+        .put(this instanceof UpgradeFormat ? ControllerState.FORMAT_VERSION : ControllerState.PREVIOUS_FORMAT_VERSION)
         .put(json)
         .array();
   }

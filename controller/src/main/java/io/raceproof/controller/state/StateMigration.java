@@ -1,5 +1,7 @@
 package io.raceproof.controller.state;
 
+import org.jspecify.annotations.Nullable;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
@@ -12,12 +14,36 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Rewrites the JSON of version 1 commands and snapshots in the current format. */
+/** Converts version 1 commands and snapshots, and version 3 commands, to version 2. */
 final class StateMigration {
   private final BlobStore blobs;
 
   StateMigration(BlobStore blobs) {
     this.blobs = blobs;
+  }
+
+  /** Returns {@code command} as a replica that knows only version 2 decodes it. */
+  static StateCommand omitVersion3Fields(StateCommand command) {
+    if (command instanceof StateCommand.EnqueueCandidate enqueue) {
+      return new StateCommand.EnqueueCandidate(enqueue.witness(), enqueue.conflict(), enqueue.candidate(), enqueue.at(), /* samplesReports= */ false);
+    }
+    if (command instanceof StateCommand.CompleteJob complete) {
+      return new StateCommand.CompleteJob(complete.jobId(), complete.verdict(), complete.buildFingerprints(), omitBuildFingerprints(complete.inputs()), complete.at());
+    }
+    if (command instanceof StateCommand.ConfirmJob confirm) {
+      return new StateCommand.ConfirmJob(confirm.jobId(), confirm.proof().withoutLinesHash(), confirm.buildFingerprints(), omitBuildFingerprints(confirm.inputs()), confirm.at());
+    }
+    if (command instanceof StateCommand.DeleteFinding delete) {
+      return new StateCommand.DeleteFinding(delete.id(), null);
+    }
+    if (command instanceof StateCommand.MarkAnnounced mark) {
+      return new StateCommand.MarkAnnounced(mark.reportId());
+    }
+    return command;
+  }
+
+  private static @Nullable ReplayInputs omitBuildFingerprints(@Nullable ReplayInputs inputs) {
+    return inputs == null ? null : new ReplayInputs(inputs.settingsFingerprint(), inputs.buildDigests(), inputs.readers(), Map.of());
   }
 
   byte[] upgradeCommand(byte[] json) throws IOException {

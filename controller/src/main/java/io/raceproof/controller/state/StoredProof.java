@@ -33,6 +33,10 @@ public record StoredProof(
         proof.hashLines());
   }
 
+  StoredProof withoutLinesHash() {
+    return new StoredProof(id, minimizedCandidate, diagnosis, evidence, services, endpoints, null);
+  }
+
   /** Gives a version 1 command the effect that a version 1 snapshot shows. */
   StoredProof withoutEndpoints() {
     return new StoredProof(id, minimizedCandidate, diagnosis, evidence, services, List.of(), null);

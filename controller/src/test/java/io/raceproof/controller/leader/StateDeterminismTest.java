@@ -52,10 +52,10 @@ class StateDeterminismTest {
   void unknownFormatVersionStopsTheReplica() {
     ControllerState state = new ControllerState(new InMemoryBlobStore());
 
-    assertThatThrownBy(() -> state.applyCommand(new byte[] {3, '{', '}'}))
-        .hasMessageContaining("format version 3");
-    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {3})))
-        .hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> state.applyCommand(new byte[] {4, '{', '}'}))
+        .hasMessageContaining("format version 4");
+    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {4})))
+        .hasMessageContaining("format version 4");
   }
 
   private static void runRandomStep(TestLeader leader, Random random) throws IOException {
@@ -95,7 +95,7 @@ class StateDeterminismTest {
     }
   }
 
-  private static byte[] writeSnapshot(ControllerState state) throws IOException {
+  static byte[] writeSnapshot(ControllerState state) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     state.writeSnapshot(output);
     return output.toByteArray();

@@ -30,7 +30,7 @@ class StateMigrationTest {
     try (InputStream input = getClass().getResourceAsStream("version-1-state.json.gz")) {
       released = CompressedJson.decodeValue(input.readAllBytes(), ReleasedState.class);
     }
-    TestLeader leader = new TestLeader();
+    TestLeader leader = TestLeader.createVersion2();
     if (fromSnapshot) {
       leader.state.readSnapshot(new ByteArrayInputStream(released.snapshot().unwrap()));
     } else {

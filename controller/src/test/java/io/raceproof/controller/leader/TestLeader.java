@@ -2,6 +2,8 @@ package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.state.StateCommand;
+import java.io.UncheckedIOException;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.protocol.cluster.CandidateSink;
@@ -49,7 +51,20 @@ final class TestLeader implements Consensus {
   private LeaderServices services;
 
   TestLeader() {
+    try {
+      submitCommand(new StateCommand.UpgradeFormat().encode());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     startTerm();
+  }
+
+  /** Returns a leader whose state has not been upgraded. */
+  static TestLeader createVersion2() {
+    TestLeader leader = new TestLeader();
+    leader.log.clear();
+    leader.state.resetState();
+    return leader;
   }
 
   /** Discards everything that is not replicated. */
