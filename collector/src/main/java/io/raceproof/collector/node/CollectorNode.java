@@ -1,5 +1,6 @@
 package io.raceproof.collector.node;
 
+import io.raceproof.collector.window.MissingBatchTracker;
 import io.raceproof.analysis.window.Coverage;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
@@ -73,6 +74,7 @@ public final class CollectorNode {
   private final LookupServer lookupServer;
   private final CandidatePipeline candidates;
   private final ControllerLink controller;
+  private final MissingBatchTracker missingBatches;
 
   /** When this process first saw the end of a replay. */
   private long recoveredMicros = Long.MAX_VALUE;
@@ -111,6 +113,7 @@ public final class CollectorNode {
     controller =
         new ControllerLink(
             platform, peers, owner, this::installMap, this::getStatus, this::getHealth);
+    missingBatches = new MissingBatchTracker(peers, settings, controller::requestRebuild);
     storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
     admission = new Admission(storage, peers, log, replicator, scheduler);
     ingestor = new Ingestor(peers, admission, storage, scheduler, controller::registerEmitter);
@@ -232,6 +235,7 @@ public final class CollectorNode {
     probation.startEpoch();
     owner.startEpoch();
     windows.startEpoch();
+    missingBatches.startEpoch();
     shards.startEpoch();
     lookupClient.startEpoch();
     replicator.startEpoch();
@@ -267,12 +271,13 @@ public final class CollectorNode {
   private void advanceAnalysis() {
     shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
     candidates.advanceWitnesses(peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
+    missingBatches.checkView(windows.getView());
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
     // A witness's related traces may be a horizon older.
     windows.pollCoverageIfDue(
         Math.min(
             awaitedMicros - TimeUnit.MICROSECONDS.convert(settings.horizon()),
-            windowCounter.getOldestOpenMicros()),
+            Math.min(windowCounter.getOldestOpenMicros(), missingBatches.getAwaitedMicros())),
         awaitedMicros != Long.MAX_VALUE);
   }
 
@@ -287,6 +292,9 @@ public final class CollectorNode {
                 peers.getMinimum(PeerMessage.Progress::sealedMicros), peers.getReplayedMicros()),
             // Only the controller can remember that a deleted batch was analyzed.
             Math.min(candidates.getEarliestPinnedMicros(), controller.getReportedMicros()));
+    if (!log.isHalfFull()) {
+      neededMicros = Math.min(neededMicros, missingBatches.getPinnedMicros());
+    }
 
     boolean repairing = replicator.isRepairing();
     PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
@@ -318,7 +326,7 @@ public final class CollectorNode {
     // Witnesses expire by the seals alone, or else old ones would keep pinning the log for each
     // other.
     candidates.evictBefore(
-        peers.getMinimum(PeerMessage.Progress::sealedMicros)
+        Math.min(peers.getMinimum(PeerMessage.Progress::sealedMicros), missingBatches.getPinnedMicros())
             - settings.getRetentionMicros()
             + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
@@ -328,7 +336,17 @@ public final class CollectorNode {
       recoveredMicros = Math.min(recoveredMicros, now);
     }
     boolean recovering = now - recoveryMicros < recoveredMicros;
-    log.deleteBefore(recovering ? 0 : retainedMicros);
+    log.deleteBefore(
+        recovering ? 0 : peers.getMinimum(this::getNeededMicros) - settings.getRetentionMicros());
+  }
+
+  /** A peer's pin for missing batches must not fill this collector's log. */
+  private long getNeededMicros(PeerMessage.Progress progress) {
+    return log.isHalfFull() && progress.neededMicros() == missingBatches.getPinnedMicros()
+        ? Math.min(
+            Math.min(progress.sealedMicros(), progress.replayedMicros()),
+            Math.min(candidates.getEarliestPinnedMicros(), controller.getReportedMicros()))
+        : progress.neededMicros();
   }
 
   /** Without second copies, an ejection would make the peer's batches unavailable. */

@@ -34,6 +34,9 @@ final class ControllerLink {
   private static final long INTERVAL_MICROS = 450_000;
   private static final long STATUS_INTERVAL_MICROS = 900_000;
 
+  /** Exceeds the map changes that the leader can have made since the last known one. */
+  private static final long REBUILD_EPOCH_INCREMENT = 16;
+
   private final Platform platform;
   private final Peers peers;
   private final EmitterOwner owner;
@@ -47,6 +50,7 @@ final class ControllerLink {
   private final Map<Long, EmitterRegistration> registrations = new LinkedHashMap<>();
   private long reportedMicros;
   private long assignmentEpoch;
+  private long requestedEpoch;
   private long rosterVersion = -1;
   private long nextHeartbeatMicros;
   private long nextStatusMicros;
@@ -92,6 +96,12 @@ final class ControllerLink {
         (known, added) -> known.withAliveMicros(added.aliveMicros()));
   }
 
+  /** Reports an epoch that the leader has not reached, whose next map then rebuilds all shards. */
+  void requestRebuild() {
+    requestedEpoch = peers.getEpoch() + REBUILD_EPOCH_INCREMENT;
+    LOGGER.info("A collector has returned with missing batches; requesting a rebuild of all shards");
+  }
+
   /** Returns when the last status that the controller received was sent, or 0. */
   long getReportedMicros() {
     return reportedMicros;
@@ -130,7 +140,7 @@ final class ControllerLink {
     CollectorHeartbeat heartbeat =
         new CollectorHeartbeat(
             peers.getSelf(),
-            assignmentEpoch,
+            Math.max(assignmentEpoch, requestedEpoch),
             rosterVersion,
             List.copyOf(registrations.values()),
             retirements,

@@ -107,16 +107,7 @@ final class FaultInjector {
             cluster.collectors.get(
                 (cluster.collectors.indexOf(collector) + 1) % cluster.collectors.size());
         crashCollector(collector, collector::installEmptyDisk).run();
-        long startMicros = cluster.queue.getNowMicros();
-        peer.process.setPaused(true);
-        yield () -> {
-          peer.process.setPaused(false);
-          if (cluster.queue.getNowMicros() - startMicros
-              > SimulatedCluster.SETTINGS.horizon().toSeconds() * EventQueue.SECOND
-                  + SimulatedCluster.SETTINGS.getWindowDeadlineMicros()) {
-            recordDoubleLoss(List.of(collector, peer), startMicros);
-          }
-        };
+        yield toggleFault(peer.process::setPaused);
       }
       case COLLECTOR_PAUSE -> toggleFault(collector.process::setPaused);
       case COLLECTOR_CLOCK_JUMP ->
@@ -195,17 +186,6 @@ final class FaultInjector {
       case WITHHELD_BATCH ->
           toggleFault(withheld -> emitter.withheldSequence = withheld ? emitter.nextSequence : -1);
     };
-  }
-
-  private void recordDoubleLoss(List<SimulatedCollector> lost, long micros) {
-    cluster.history.doubleLossMicros.add(micros);
-    cluster.history.batches.values().stream()
-        .filter(sent -> sent.acknowledgedMicros <= micros)
-        .filter(
-            sent ->
-                cluster.collectors.stream()
-                    .noneMatch(other -> !lost.contains(other) && other.hasEverSynced(sent.batch)))
-        .forEach(cluster.history.doublyLostBatches::add);
   }
 
   private static Runnable crashCollector(SimulatedCollector collector, Runnable damageDisk) {

@@ -36,11 +36,6 @@ final class History {
   final List<Candidate> candidates = new ArrayList<>();
   final List<String> faults = new ArrayList<>();
 
-  /** When a disk was erased while a peer, the other holder, left for horizon + deadline. */
-  final List<Long> doubleLossMicros = new ArrayList<>();
-
-  /** The batches that only the two collectors of a double loss had stored. */
-  final Set<SentBatch> doublyLostBatches = new HashSet<>();
 
   final List<String> violations = new ArrayList<>();
 

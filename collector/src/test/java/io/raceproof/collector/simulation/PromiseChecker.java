@@ -113,15 +113,6 @@ final class PromiseChecker {
     cluster.emitters.forEach(this::checkLossIsOpen);
   }
 
-  /** Both copies of a batch left before its window was judged, so the race may stay incomplete. */
-  private boolean precedesDoubleLoss(Workload.Race race) {
-    return history.doubleLossMicros.stream()
-        .anyMatch(
-            micros ->
-                Windows.getStart(race.startMicros()) <= micros
-                    && micros < race.startMicros() + DEADLINE_MICROS);
-  }
-
   private void checkRaceIsAnalyzed(Workload.Race race) {
     List<Event> events =
         race.traceIds().stream()
@@ -135,13 +126,6 @@ final class PromiseChecker {
                 event -> findBatch(event).filter(History.SentBatch::isAcknowledged).isPresent())) {
       return;
     }
-    if (precedesDoubleLoss(race)
-        && events.stream()
-            .filter(event -> !event.accesses().isEmpty())
-            .flatMap(event -> findBatch(event).stream())
-            .anyMatch(history.doublyLostBatches::contains)) {
-      return;
-    }
     List<Candidate> candidates =
         history.candidates.stream()
             .filter(candidate -> candidate.witness().keyHash() == race.keyHash())
@@ -150,8 +134,7 @@ final class PromiseChecker {
       reportViolation(
           DURABILITY,
           "the acknowledged race at " + formatTime(race.startMicros()) + " has no candidate");
-    } else if (!precedesDoubleLoss(race)
-        && isEverythingAcknowledged(race.startMicros() + 4 * EventQueue.SECOND, timelyMicros)
+    } else if (isEverythingAcknowledged(race.startMicros() + 4 * EventQueue.SECOND, timelyMicros)
         && candidates.stream().noneMatch(candidate -> candidate.missingEvidence().isEmpty())) {
       reportViolation(
           DURABILITY,

@@ -1,5 +1,7 @@
 package io.raceproof.collector.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +39,35 @@ class StoredDataTest {
     cluster.collectors.forEach(collector -> collector.getDisk().setFull(false));
     queue.runFor(20 * SECOND);
     assertThat(restarted.node.isReady()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 25", "2, 40", "3, 70", "4, 150", "5, 150", "6, 300"})
+  void raceIsAnalyzedWhenTheOnlyHolderOfItsBatchReturns(long seed, int absenceSeconds) {
+    Simulation seeded = new Simulation(seed, Mutation.NONE);
+    seeded.cluster.queue.runFor(60 * SECOND);
+    for (int count = 0; count < 20; count++) {
+      seeded.workload.startRace();
+      seeded.cluster.queue.runFor(SECOND / 10);
+    }
+    Runnable resumeHolder =
+        new FaultInjector(seeded.cluster)
+            .startFault(FaultInjector.Fault.EMPTY_DISK_AND_PAUSED_PEER);
+    seeded.cluster.queue.runFor(absenceSeconds * SECOND);
+    resumeHolder.run();
+
+    assertThat(seeded.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  void logsAreNotPinnedWhileOneCollectorIsAbsent() {
+    queue.runFor(100 * SECOND);
+    List<byte[]> batches =
+        cluster.history.batches.values().stream().map(sent -> sent.batch.bytes().unwrap()).toList();
+    cluster.collectors.get(0).losePower();
+    queue.runFor(120 * SECOND);
+
+    assertThat(batches).isNotEmpty().noneMatch(cluster.collectors.get(1).getDisk()::hasSynced);
   }
 
   @Test

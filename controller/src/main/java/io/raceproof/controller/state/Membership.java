@@ -77,17 +77,15 @@ public final class Membership {
     if (map.findCollector(member.incarnation()).isPresent() && knownEpoch <= map.epoch()) {
       return;
     }
-    if (knownEpoch > 0) {
+    if (knownEpoch > 0 && map.findCollector(member.incarnation()).isEmpty()) {
       rejoins.put(member.id(), new Rejoins(member.incarnation(), countRejoins(member, at) + 1, at));
     }
     registerNode(member);
-    map =
-        new ClusterMap(
-            Math.max(map.epoch(), knownEpoch),
-            map.collectors(),
-            map.partitionOwners(),
-            map.partitionEpochs());
     List<Member> collectors = new ArrayList<>(map.collectors());
+    if (knownEpoch > map.epoch()) {
+      // This map does not describe the collectors' shards, so every partition is acquired again.
+      map = new ClusterMap(knownEpoch, List.of(), List.of(), List.of());
+    }
     collectors.removeIf(collector -> collector.id().equals(member.id()));
     collectors.add(member);
     rebalancePartitions(collectors);
