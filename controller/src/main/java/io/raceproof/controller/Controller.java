@@ -1,10 +1,9 @@
 package io.raceproof.controller;
 
-import io.raceproof.protocol.json.Json;
-import io.raceproof.controller.leader.FormatUpgrader;
 import io.raceproof.controller.blob.BlobDirectory;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.ReplicatedBlobStore;
+import io.raceproof.controller.leader.FormatUpgrader;
 import io.raceproof.controller.leader.LeaderServices;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.raft.PeerMethod;
@@ -17,6 +16,7 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.json.Json;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,11 +73,15 @@ public final class Controller implements Closeable {
     blobMaintenance =
         PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, blobs::runMaintenance);
     FormatUpgrader upgrader = new FormatUpgrader(raft, state, transport);
-    formatUpgrade = PeriodicTask.start("format-upgrade", MAINTENANCE_INTERVAL, () -> {
-      if (isLeader() && !state.isUpgraded()) {
-        upgrader.upgradeIfSupported(raft.getStatus().voters());
-      }
-    });
+    formatUpgrade =
+        PeriodicTask.start(
+            "format-upgrade",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              if (isLeader() && !state.isUpgraded()) {
+                upgrader.upgradeIfSupported(raft.getStatus().voters());
+              }
+            });
     maintenance =
         PeriodicTask.start(
             "controller-maintenance",
@@ -95,8 +99,8 @@ public final class Controller implements Closeable {
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
     if (method == PeerMethod.GET_FORMAT_VERSION) {
- return Json.encodeValue(ControllerState.FORMAT_VERSION);
-}
+      return Json.encodeValue(ControllerState.FORMAT_VERSION);
+    }
     return method.isBlobMethod()
         ? blobs.handleRequest(method, request)
         : raft.handlePeerRequest(method, request);

@@ -11,6 +11,7 @@ import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.RaceDriver;
 import io.raceproof.faulttest.scenario.Churn;
+import io.raceproof.faulttest.scenario.ControllerChanges;
 import io.raceproof.faulttest.scenario.Deployment;
 import io.raceproof.faulttest.scenario.DestroyedCollector;
 import io.raceproof.faulttest.scenario.FaultKind;
@@ -63,6 +64,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     OVERLOAD,
     CHURN,
     CLOCKS,
+    CONTROLLERS,
     UPGRADE,
     OFFLINE_UPGRADE
   }
@@ -284,6 +286,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       case RANDOM -> new RandomFaults(faultKinds, overlap, Duration.ofSeconds(seconds), longPeriod);
       case CHURN -> new Churn(Duration.ofSeconds(seconds));
       case CLOCKS -> new SkewedClocks();
+      case CONTROLLERS -> new ControllerChanges(Duration.ofSeconds(seconds));
       case UPGRADE -> new Upgrade(true);
       case OFFLINE_UPGRADE -> new Upgrade(false);
       case DESTROY -> new DestroyedCollector();

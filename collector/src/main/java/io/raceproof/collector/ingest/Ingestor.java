@@ -8,6 +8,7 @@ import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.wire.Frame;
@@ -45,6 +46,7 @@ public final class Ingestor {
   private final Consumer<EmitterRegistration> onRegistration;
   private final Map<EmitterLink, EmitterRegistration> emitters = new LinkedHashMap<>();
   private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
+  private final StoreUsageSampler storeUsages = new StoreUsageSampler();
   private Frame.Welcome welcome = new Frame.Welcome(List.of());
   private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
   private long acknowledgedEventCount;
@@ -142,6 +144,11 @@ public final class Ingestor {
     return Map.copyOf(acknowledgedByEmitter);
   }
 
+  /** Returns the samples since the last call. */
+  public List<StoreUsage> takeStoreUsages() {
+    return storeUsages.takeUsages(scheduler.getMonotonicMicros());
+  }
+
   public Collection<EmitterRegistration> listEmitters() {
     return List.copyOf(emitters.values());
   }
@@ -196,6 +203,7 @@ public final class Ingestor {
       refuseBatch(link, header, refusal);
       return;
     }
+    storeUsages.observeBatch(batch);
     storage.addBatch(
         batch,
         durable -> {

@@ -197,7 +197,9 @@ public final class BatchLog {
     return deletedThroughMicros;
   }
 
-  /** Whether the log uses half of {@code maxBytes}, or half of the space that the disk has for it. */
+  /**
+   * Whether the log uses half of {@code maxBytes}, or half of the space that the disk has for it.
+   */
   public boolean isHalfFull() {
     return storedBytes >= maxBytes / 2 || storedBytes >= freeBytes - RESERVED_BYTES;
   }

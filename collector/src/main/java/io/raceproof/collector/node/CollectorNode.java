@@ -1,6 +1,5 @@
 package io.raceproof.collector.node;
 
-import io.raceproof.collector.window.MissingBatchTracker;
 import io.raceproof.analysis.window.Coverage;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
@@ -26,6 +25,7 @@ import io.raceproof.collector.shuffle.ShardHost;
 import io.raceproof.collector.shuffle.Shuffler;
 import io.raceproof.collector.shuffle.WatermarkBound;
 import io.raceproof.collector.window.EmitterOwner;
+import io.raceproof.collector.window.MissingBatchTracker;
 import io.raceproof.collector.window.WindowCounter;
 import io.raceproof.collector.window.WindowMonitor;
 import io.raceproof.protocol.cluster.ClusterMap;
@@ -326,7 +326,9 @@ public final class CollectorNode {
     // Witnesses expire by the seals alone, or else old ones would keep pinning the log for each
     // other.
     candidates.evictBefore(
-        Math.min(peers.getMinimum(PeerMessage.Progress::sealedMicros), missingBatches.getPinnedMicros())
+        Math.min(
+                peers.getMinimum(PeerMessage.Progress::sealedMicros),
+                missingBatches.getPinnedMicros())
             - settings.getRetentionMicros()
             + recoveryMicros);
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
@@ -387,7 +389,8 @@ public final class CollectorNode {
         defects,
         shards.listHotKeys(),
         drained,
-        scheduler.isSynchronized() ? scheduler.getWallMicros() : 0);
+        scheduler.isSynchronized() ? scheduler.getWallMicros() : 0,
+        ingestor.takeStoreUsages());
   }
 
   /** Whether this collector drains, and the others have everything that it stores. */

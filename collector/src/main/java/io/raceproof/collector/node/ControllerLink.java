@@ -99,7 +99,8 @@ final class ControllerLink {
   /** Reports an epoch that the leader has not reached, whose next map then rebuilds all shards. */
   void requestRebuild() {
     requestedEpoch = peers.getEpoch() + REBUILD_EPOCH_INCREMENT;
-    LOGGER.info("A collector has returned with missing batches; requesting a rebuild of all shards");
+    LOGGER.info(
+        "A collector has returned with missing batches; requesting a rebuild of all shards");
   }
 
   /** Returns when the last status that the controller received was sent, or 0. */

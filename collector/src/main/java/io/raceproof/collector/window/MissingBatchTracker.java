@@ -94,7 +94,9 @@ public final class MissingBatchTracker {
     collectorJoined = false;
   }
 
-  /** Whether a batch from before {@code expiredMicros} was missing and is not in {@code current}. */
+  /**
+   * Whether a batch from before {@code expiredMicros} was missing and is not in {@code current}.
+   */
   private boolean hasOverdueArrival(List<WindowDefect> current, long expiredMicros) {
     Set<MissingEvidence> stillMissing =
         current.stream().map(WindowDefect::evidence).collect(Collectors.toSet());

@@ -5,11 +5,9 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.witness.Candidate;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * What crossed the system's boundary in one simulation. It holds none of the cluster's own
@@ -35,7 +33,6 @@ final class History {
   final Map<BatchId, SentBatch> batches = new LinkedHashMap<>();
   final List<Candidate> candidates = new ArrayList<>();
   final List<String> faults = new ArrayList<>();
-
 
   final List<String> violations = new ArrayList<>();
 

@@ -1,7 +1,5 @@
 package io.raceproof.collector.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,11 +7,18 @@ import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.status.EmitterStatus;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an operator's procedures, and large values, must not lose. */
 class StoredDataTest {
@@ -68,6 +73,37 @@ class StoredDataTest {
     queue.runFor(120 * SECOND);
 
     assertThat(batches).isNotEmpty().noneMatch(cluster.collectors.get(1).getDisk()::hasSynced);
+  }
+
+  @Test
+  void twoIdentitiesOfOneStoreRaiseAnAlert() {
+    emitWrite("redis://8371b4fb1155b71f/1");
+    assertThat(cluster.controller.getStatus().alerts()).noneMatch(alert -> alert.contains("+info"));
+
+    emitWrite("redis://8371b4fb1155b71f/0");
+    assertThat(cluster.controller.getStatus().alerts())
+        .anyMatch(alert -> alert.contains("+info") && alert.contains("service0"));
+  }
+
+  private void emitWrite(String store) {
+    SimulatedEmitter emitter = cluster.addEmitter("upgraded");
+    queue.runFor(2 * SECOND);
+    long startMicros = emitter.readMicros();
+    Access write =
+        new Access(
+            new Resource(store, "stock:7", ""),
+            AccessType.WRITE,
+            ValueSummary.UNKNOWN,
+            ValueSummary.ofNumber(4));
+    emitter.emitEvent(
+        new TraceBuilder(queue.random.nextLong(), startMicros, "POST /stock")
+            .createEvent(
+                EventKind.COMMAND,
+                Workload.endStep(emitter, startMicros, 1),
+                Bytes.EMPTY,
+                List.of(write),
+                List.of()));
+    queue.runFor(8 * SECOND);
   }
 
   @Test

@@ -43,6 +43,14 @@ final class CoverageAlerts {
     return alerts;
   }
 
+  static List<String> listIdentityAlerts(List<String> mismatchedServices) {
+    return mismatchedServices.isEmpty()
+        ? List.of()
+        : List.of(
+            "Some instances identify a store by its address (%s) and others by its server, so races between them are missed; deploy the current agent, and give all Redis users +info."
+                .formatted(joinNames(mismatchedServices)));
+  }
+
   private static String joinNames(List<String> names) {
     int omittedCount = names.size() - MAX_NAME_COUNT;
     return names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(", "))

@@ -45,12 +45,17 @@ final class CoverageTracker {
 
   private final Map<Long, Instant> processedTimes = new HashMap<>();
   private final Map<Long, Long> clockOffsetsMicros = new HashMap<>();
+  private final StoreIdentityTracker storeIdentities = new StoreIdentityTracker();
   private final Instant termStartAt;
   private Instant lastDepartureAt = Instant.EPOCH;
 
   CoverageTracker(StateAccess access) {
     this.access = access;
     termStartAt = access.getTime();
+  }
+
+  StoreIdentityTracker getStoreIdentities() {
+    return storeIdentities;
   }
 
   /** Returns the time that seals use. This node's own clock may be wrong. */
@@ -93,6 +98,7 @@ final class CoverageTracker {
   void recordStatus(long incarnation, CollectorStatus status) {
     processedTimes.put(incarnation, access.getTime().minusMillis(status.ingestion().lagMillis()));
     statuses.put(incarnation, status);
+    storeIdentities.addUsages(status.storeUsages(), access.getTime());
     if (status.clockMicros() != 0) {
       long offsetMicros = status.clockMicros() - EpochMicros.of(access.getTime());
       clockOffsetsMicros.put(

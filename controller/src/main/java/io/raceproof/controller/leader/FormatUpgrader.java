@@ -36,7 +36,8 @@ public final class FormatUpgrader {
   public void upgradeIfSupported(List<Voter> voters) throws IOException {
     Set<String> registeredIds = new HashSet<>();
     consensus.awaitReadIndex();
-    state.runLocked(() -> state.getMembership().listNodes().forEach(node -> registeredIds.add(node.id())));
+    state.runLocked(
+        () -> state.getMembership().listNodes().forEach(node -> registeredIds.add(node.id())));
     List<String> pendingIds =
         voters.stream()
             .filter(voter -> !voter.id().equals(consensus.getNodeId()))
@@ -45,16 +46,22 @@ public final class FormatUpgrader {
             .toList();
     if (pendingIds.isEmpty()) {
       consensus.submitCommand(new StateCommand.UpgradeFormat().encode());
-      LOG.info("Upgraded the controller state to format version {}", ControllerState.FORMAT_VERSION);
+      LOG.info(
+          "Upgraded the controller state to format version {}", ControllerState.FORMAT_VERSION);
     } else if (!pendingIds.equals(loggedIds)) {
-      LOG.info("Format version {} of the controller state waits until the voters {} run this release or are removed", ControllerState.FORMAT_VERSION, pendingIds);
+      LOG.info(
+          "Format version {} of the controller state waits until the voters {} run this release or are removed",
+          ControllerState.FORMAT_VERSION,
+          pendingIds);
     }
     loggedIds = pendingIds;
   }
 
   private boolean mayBeOutdated(Voter voter, boolean registered) {
     try {
-      byte[] reply = transport.sendRequest(voter.address(), PeerMethod.GET_FORMAT_VERSION, new byte[0], REQUEST_TIMEOUT);
+      byte[] reply =
+          transport.sendRequest(
+              voter.address(), PeerMethod.GET_FORMAT_VERSION, new byte[0], REQUEST_TIMEOUT);
       return Json.decodeValue(reply, Integer.class) < ControllerState.FORMAT_VERSION;
     } catch (IOException e) {
       LOG.debug("Voter {} did not report its format version", voter.id(), e);

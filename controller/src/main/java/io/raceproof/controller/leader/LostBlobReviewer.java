@@ -59,8 +59,8 @@ final class LostBlobReviewer {
 
   private Optional<StateCommand> findUpdate(ControllerState state, Set<BlobId> lostIds) {
     if (!state.isUpgraded()) {
- return Optional.empty();
-}
+      return Optional.empty();
+    }
     List<String> restoredReportIds = new ArrayList<>();
     Set<BlobId> unhandledIds = new HashSet<>(lostIds);
     List<BlobId> neededIds = new ArrayList<>();

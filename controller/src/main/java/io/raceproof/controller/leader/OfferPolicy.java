@@ -50,7 +50,8 @@ final class OfferPolicy {
     }
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     boolean reported = history.isReported(state.getReports());
-    if ((reported && !offer.complete()) || (!state.isUpgraded() && history.isProven(witness, state.getReports()))) {
+    if ((reported && !offer.complete())
+        || (!state.isUpgraded() && history.isProven(witness, state.getReports()))) {
       return deferOffer(COUNTED_MILLIS, now);
     }
     Optional<Witness> holder = reservations.findHolder(offer, now);

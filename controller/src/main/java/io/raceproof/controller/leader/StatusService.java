@@ -107,6 +107,9 @@ final class StatusService implements StatusSource {
               new ServiceAssessment(listCatalogServices(reports), sources.coverage().listProgress())
                   .assessServices(emitters);
           List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
+          alerts.addAll(
+              CoverageAlerts.listIdentityAlerts(
+                  sources.coverage().getStoreIdentities().listMismatchedServices(emitters)));
           alerts.addAll(LostBlobReviewer.listAlerts(state));
           alerts.addAll(
               Alerts.listAlerts(

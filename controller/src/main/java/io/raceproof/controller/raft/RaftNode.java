@@ -39,6 +39,8 @@ public final class RaftNode implements Consensus, Closeable {
   private final PeriodicTask supervisor;
   private final LeaderMonitor monitor = new LeaderMonitor();
   private final PeriodicTask prober;
+  private final DiskMonitor diskMonitor = new DiskMonitor(System::nanoTime);
+  private final PeriodicTask diskProber;
   private final ExecutorService probeThreads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
   private long nextTransferNanos = System.nanoTime() + TRANSFER_INTERVAL_NANOS;
@@ -48,7 +50,7 @@ public final class RaftNode implements Consensus, Closeable {
   public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
     this.settings = settings;
-    this.transport = transport;
+    this.transport = diskMonitor.guardTransport(transport);
     this.state = state;
     SingleVoterCheck.checkStoredGroup(settings, transport);
     if (settings.voters().stream().noneMatch(this::isRecoveredPeer)) {
@@ -57,7 +59,12 @@ public final class RaftNode implements Consensus, Closeable {
       StorageRepair.raiseTerm(settings.directory());
     }
     formerVoters = new FormerVoters(settings);
-    replica = new Replica(settings, transport, state);
+    replica = new Replica(settings, this.transport, state);
+    diskProber =
+        PeriodicTask.start(
+            "raft-disk-prober",
+            DiskMonitor.PROBE_INTERVAL,
+            () -> diskMonitor.probeDisk(() -> DiskMonitor.writeProbeFile(settings.directory())));
     supervisor =
         PeriodicTask.start("raft-supervisor", Duration.ofMillis(100), this::superviseReplica);
     prober = PeriodicTask.start("raft-prober", LeaderMonitor.PROBE_INTERVAL, this::probeVoters);
@@ -254,6 +261,7 @@ public final class RaftNode implements Consensus, Closeable {
   public void close() throws IOException {
     supervisor.close();
     prober.close();
+    diskProber.close();
     probeThreads.shutdownNow();
     replica.close();
   }

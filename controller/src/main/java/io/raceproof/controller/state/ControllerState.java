@@ -141,8 +141,10 @@ public final class ControllerState implements ReplicatedState {
     byte[] json = Arrays.copyOfRange(bytes, 1, bytes.length);
     StateCommand command =
         Json.decodeValue(
-            checkVersion(bytes[0]) == 1 ? migration.upgradeCommand(json) : json, StateCommand.class);
-    runLocked(() -> applyTransition(upgraded ? command : StateMigration.omitVersion3Fields(command)));
+            checkVersion(bytes[0]) == 1 ? migration.upgradeCommand(json) : json,
+            StateCommand.class);
+    runLocked(
+        () -> applyTransition(upgraded ? command : StateMigration.omitVersion3Fields(command)));
   }
 
   private void applyTransition(StateCommand command) {
@@ -212,7 +214,8 @@ public final class ControllerState implements ReplicatedState {
     byte version = checkVersion(input.readByte());
     byte[] json = input.readNBytes(input.readInt());
     Tables decoded =
-        Json.decodeValue(version == 1 ? migration.upgradeSnapshot(json, input) : json, Tables.class);
+        Json.decodeValue(
+            version == 1 ? migration.upgradeSnapshot(json, input) : json, Tables.class);
     replaceTables(decoded, version);
   }
 
@@ -222,10 +225,11 @@ public final class ControllerState implements ReplicatedState {
   }
 
   private void replaceTables(Tables replacement, byte version) {
-    runLocked(() -> {
-      tables = replacement;
-      upgraded = version == FORMAT_VERSION;
-    });
+    runLocked(
+        () -> {
+          tables = replacement;
+          upgraded = version == FORMAT_VERSION;
+        });
   }
 
   private static byte checkVersion(byte version) throws IOException {

@@ -66,9 +66,11 @@ final class KeptCandidates {
   }
 
   /** A benign verdict, like a refutation, does not decide another witness's anomaly. */
-  private static boolean isReplacedBy(KeptCandidate kept, KeptCandidate added, boolean prefersUndecided) {
+  private static boolean isReplacedBy(
+      KeptCandidate kept, KeptCandidate added, boolean prefersUndecided) {
     return kept.state() != FindingState.CONFIRMED
-        && !(prefersUndecided && kept.state() == FindingState.INCONCLUSIVE
+        && !(prefersUndecided
+            && kept.state() == FindingState.INCONCLUSIVE
             && added.state() == FindingState.BENIGN
             && kept.job().witnessClass().isAnomalous());
   }

@@ -331,8 +331,9 @@ public final class Report {
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
     if (upgraded) {
- undecided = verdict instanceof Verdict.Inconclusive;
-    rerunSettingsFingerprint = rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
+      undecided = verdict instanceof Verdict.Inconclusive;
+      rerunSettingsFingerprint =
+          rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
     }
     if (verdict instanceof Verdict.Inconclusive) {
       rerunNote =

@@ -73,9 +73,7 @@ public final class SignatureHistory {
         .isPresent();
   }
 
-  /**
-   * Whether version 2, which does not sample reported signatures, drops {@code witness}.
-   */
+  /** Whether version 2, which does not sample reported signatures, drops {@code witness}. */
   public boolean isProven(Witness witness, ReportTable reports) {
     return findReport(reports)
         .filter(report -> report.getState() != FindingState.BENIGN)
@@ -246,7 +244,9 @@ public final class SignatureHistory {
               "",
               "",
               command.buildFingerprints(),
-              command.inputs(), KeptCandidate.Stage.FIRST_VERDICT), /* prefersUndecided= */ false);
+              command.inputs(),
+              KeptCandidate.Stage.FIRST_VERDICT),
+          /* prefersUndecided= */ false);
     }
   }
 
@@ -275,7 +275,9 @@ public final class SignatureHistory {
               verdict.describeReason(),
               verdict instanceof Verdict.Inconclusive undecided ? undecided.remedy() : "",
               command.buildFingerprints(),
-              inputs, KeptCandidate.Stage.FIRST_VERDICT), /* prefersUndecided= */ upgraded);
+              inputs,
+              KeptCandidate.Stage.FIRST_VERDICT),
+          /* prefersUndecided= */ upgraded);
     }
     if (verdict instanceof Verdict.Refuted
         || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {

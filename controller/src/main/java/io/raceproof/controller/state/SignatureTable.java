@@ -106,7 +106,8 @@ public final class SignatureTable {
         .isPresent();
   }
 
-  void recordVerdict(SignatureHistory history, Job job, StateCommand.CompleteJob command, boolean upgraded) {
+  void recordVerdict(
+      SignatureHistory history, Job job, StateCommand.CompleteJob command, boolean upgraded) {
     updateHistory(history, () -> history.recordVerdict(job, command, upgraded));
     long lineageId = history.getIdentity().conflict().lineageId();
     if ((command.verdict() instanceof Verdict.Refuted

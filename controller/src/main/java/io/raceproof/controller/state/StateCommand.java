@@ -122,7 +122,9 @@ public sealed interface StateCommand {
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
 
-  /** {@code id} is a report's or a signature's. Version 2 has no {@code at} and records no deletion. */
+  /**
+   * {@code id} is a report's or a signature's. Version 2 has no {@code at} and records no deletion.
+   */
   record DeleteFinding(String id, @Nullable Instant at) implements StateCommand {}
 
   /** With {@code cleared}, the report is to be announced again. */
@@ -150,7 +152,10 @@ public sealed interface StateCommand {
   default byte[] encode() {
     byte[] json = Json.encodeValue(this);
     return ByteBuffer.allocate(1 + json.length)
-        .put(this instanceof UpgradeFormat ? ControllerState.FORMAT_VERSION : ControllerState.PREVIOUS_FORMAT_VERSION)
+        .put(
+            this instanceof UpgradeFormat
+                ? ControllerState.FORMAT_VERSION
+                : ControllerState.PREVIOUS_FORMAT_VERSION)
         .put(json)
         .array();
   }

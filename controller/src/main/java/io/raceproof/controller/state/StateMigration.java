@@ -1,11 +1,10 @@
 package io.raceproof.controller.state;
 
-import org.jspecify.annotations.Nullable;
-import io.raceproof.protocol.cluster.ReplayInputs;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
@@ -13,6 +12,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Converts version 1 commands and snapshots, and version 3 commands, to version 2. */
 final class StateMigration {
@@ -25,13 +25,28 @@ final class StateMigration {
   /** Returns {@code command} as a replica that knows only version 2 decodes it. */
   static StateCommand omitVersion3Fields(StateCommand command) {
     if (command instanceof StateCommand.EnqueueCandidate enqueue) {
-      return new StateCommand.EnqueueCandidate(enqueue.witness(), enqueue.conflict(), enqueue.candidate(), enqueue.at(), /* samplesReports= */ false);
+      return new StateCommand.EnqueueCandidate(
+          enqueue.witness(),
+          enqueue.conflict(),
+          enqueue.candidate(),
+          enqueue.at(),
+          /* samplesReports= */ false);
     }
     if (command instanceof StateCommand.CompleteJob complete) {
-      return new StateCommand.CompleteJob(complete.jobId(), complete.verdict(), complete.buildFingerprints(), omitBuildFingerprints(complete.inputs()), complete.at());
+      return new StateCommand.CompleteJob(
+          complete.jobId(),
+          complete.verdict(),
+          complete.buildFingerprints(),
+          omitBuildFingerprints(complete.inputs()),
+          complete.at());
     }
     if (command instanceof StateCommand.ConfirmJob confirm) {
-      return new StateCommand.ConfirmJob(confirm.jobId(), confirm.proof().withoutLinesHash(), confirm.buildFingerprints(), omitBuildFingerprints(confirm.inputs()), confirm.at());
+      return new StateCommand.ConfirmJob(
+          confirm.jobId(),
+          confirm.proof().withoutLinesHash(),
+          confirm.buildFingerprints(),
+          omitBuildFingerprints(confirm.inputs()),
+          confirm.at());
     }
     if (command instanceof StateCommand.DeleteFinding delete) {
       return new StateCommand.DeleteFinding(delete.id(), null);
@@ -43,7 +58,10 @@ final class StateMigration {
   }
 
   private static @Nullable ReplayInputs omitBuildFingerprints(@Nullable ReplayInputs inputs) {
-    return inputs == null ? null : new ReplayInputs(inputs.settingsFingerprint(), inputs.buildDigests(), inputs.readers(), Map.of());
+    return inputs == null
+        ? null
+        : new ReplayInputs(
+            inputs.settingsFingerprint(), inputs.buildDigests(), inputs.readers(), Map.of());
   }
 
   byte[] upgradeCommand(byte[] json) throws IOException {

@@ -236,7 +236,8 @@ class MembershipTest {
                     List.of(),
                     List.of(),
                     false,
-                    progress.sealedThroughMicros())));
+                    progress.sealedThroughMicros(),
+                    List.of())));
 
     assertThat(leader.getStatus().emitters())
         .extracting(EmitterStatus::state)

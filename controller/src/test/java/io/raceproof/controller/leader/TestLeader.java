@@ -2,10 +2,9 @@ package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.controller.state.StateCommand;
-import java.io.UncheckedIOException;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
@@ -28,6 +27,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.raceproof.protocol.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One collector's share of the cluster status. Counts are cumulative for its incarnation.
@@ -13,6 +14,7 @@ import java.util.Map;
  *     may overlap windows that were complete before it arrived
  * @param drained whether the collector owns no partition and other collectors hold its batches
  * @param clockMicros the cluster time, which seals use, when this status was made; 0 if unknown
+ * @param storeUsages samples from the connected emitters since the previous status
  */
 public record CollectorStatus(
     Ingestion ingestion,
@@ -22,7 +24,13 @@ public record CollectorStatus(
     List<WindowDefect> defects,
     List<HotKey> hotKeys,
     boolean drained,
-    long clockMicros) {
+    long clockMicros,
+    List<StoreUsage> storeUsages) {
+  /** Earlier releases send no {@code storeUsages}. */
+  public CollectorStatus {
+    storeUsages = Objects.requireNonNullElse(storeUsages, List.of());
+  }
+
   public CollectorStatus(
       Ingestion ingestion,
       Windows windows,
@@ -31,7 +39,16 @@ public record CollectorStatus(
       List<WindowDefect> defects,
       List<HotKey> hotKeys,
       boolean drained) {
-    this(ingestion, windows, emitters, acknowledgedByEmitter, defects, hotKeys, drained, 0);
+    this(
+        ingestion,
+        windows,
+        emitters,
+        acknowledgedByEmitter,
+        defects,
+        hotKeys,
+        drained,
+        0,
+        List.of());
   }
 
   /**

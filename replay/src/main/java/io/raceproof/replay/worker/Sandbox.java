@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,11 +84,13 @@ public final class Sandbox implements AutoCloseable {
   }
 
   Verdict rerunBundle(Bundle bundle, Configuration configuration, ReaderSource readers) {
-    return requestVerdict(
-        new HostRequest.RerunBundle(
-            bundle, configuration.declarations().withFallback(getDeclarations(bundle))),
-        configuration,
-        readers);
+    Declarations declarations = configuration.declarations().withFallback(getDeclarations(bundle));
+    Function<Declarations, Verdict> rerun =
+        applied ->
+            requestVerdict(new HostRequest.RerunBundle(bundle, applied), configuration, readers);
+    return bundle.proof().certificate() == null
+        ? UncertifiedRerun.decideVerdict(bundle.proof().diagnosis(), declarations, rerun)
+        : rerun.apply(declarations);
   }
 
   /** A rerun without the declaration that names the harm would not see that harm. */

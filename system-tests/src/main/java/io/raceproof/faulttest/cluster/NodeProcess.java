@@ -19,7 +19,7 @@ public final class NodeProcess extends ManagedProcess {
 
   private final VirtualNetwork.Host host;
   private final Path directory;
-  private final List<String> options;
+  private List<String> options;
   private final NodeDisk disk;
   private Release release = Release.getCurrent();
 
@@ -47,6 +47,15 @@ public final class NodeProcess extends ManagedProcess {
 
   public NodeDisk getDisk() {
     return disk;
+  }
+
+  public List<String> getOptions() {
+    return options;
+  }
+
+  /** Takes effect at the next start. */
+  public void setOptions(List<String> newOptions) {
+    options = newOptions;
   }
 
   /** Takes effect at the next start. */

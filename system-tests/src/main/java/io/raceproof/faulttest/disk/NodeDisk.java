@@ -131,6 +131,13 @@ public record NodeDisk(Path root) {
     copyTree(root.resolve("backup"), getDataDirectory());
   }
 
+  /** Leaves the collector's data as it is. */
+  public void restoreControllerBackup() throws IOException {
+    Path controllerDirectory = getDataDirectory().resolve("controller");
+    Directories.deleteTree(controllerDirectory);
+    copyTree(root.resolve("backup/controller"), controllerDirectory);
+  }
+
   /** Returns those of {@code patterns}, each of at least 8 bytes, that occur whole in some file. */
   public Set<Bytes> findStored(Collection<Bytes> patterns) throws IOException {
     Map<Long, List<Bytes>> patternsByPrefix =

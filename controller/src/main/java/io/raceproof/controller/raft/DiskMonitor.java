@@ -1,0 +1,65 @@
+package io.raceproof.controller.raft;
+
+import io.raceproof.protocol.io.PrivateFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a voter whose disk hangs from leading. Such a leader commits nothing, but its heartbeats
+ * prevent an election. One thread probes, and any thread may send.
+ */
+final class DiskMonitor {
+  static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  static final Duration MAX_SYNC_TIME = Duration.ofSeconds(15);
+
+  private final LongSupplier nanoClock;
+
+  /** Null between probes. */
+  private volatile @Nullable Long probeStartNanos;
+
+  interface DiskWrite {
+    void writeAndSync() throws IOException;
+  }
+
+  DiskMonitor(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  static void writeProbeFile(Path directory) throws IOException {
+    try (FileChannel channel =
+        PrivateFiles.openChannel(
+            directory.resolve("disk-probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(1), 0);
+      channel.force(false);
+    }
+  }
+
+  void probeDisk(DiskWrite write) throws IOException {
+    probeStartNanos = nanoClock.getAsLong();
+    try {
+      write.writeAndSync();
+    } finally {
+      probeStartNanos = null;
+    }
+  }
+
+  /** Returns a transport that fails while a probe has lasted over {@link #MAX_SYNC_TIME}. */
+  PeerTransport guardTransport(PeerTransport transport) {
+    return (address, method, request, timeout) -> {
+      Long startNanos = probeStartNanos;
+      if (startNanos != null && nanoClock.getAsLong() - startNanos > MAX_SYNC_TIME.toNanos()) {
+        throw new IOException(
+            "an fsync on this controller's disk has lasted over "
+                + MAX_SYNC_TIME.toSeconds()
+                + " s");
+      }
+      return transport.sendRequest(address, method, request, timeout);
+    };
+  }
+}

@@ -1,0 +1,33 @@
+package io.raceproof.controller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class DiskMonitorTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final DiskMonitor monitor = new DiskMonitor(nanos::get);
+
+  @Test
+  void requestsFailOnlyWhileAnFsyncHangs() throws IOException {
+    monitor.probeDisk(
+        () -> {
+          nanos.set(DiskMonitor.MAX_SYNC_TIME.toNanos());
+          assertThat(sendRequest()).hasSize(1);
+          nanos.incrementAndGet();
+          assertThatIOException().isThrownBy(this::sendRequest).withMessageContaining("fsync");
+        });
+
+    assertThat(sendRequest()).hasSize(1);
+  }
+
+  private byte[] sendRequest() throws IOException {
+    return monitor
+        .guardTransport((address, method, request, timeout) -> request)
+        .sendRequest("follower", PeerMethod.APPEND_ENTRIES, new byte[1], Duration.ZERO);
+  }
+}
