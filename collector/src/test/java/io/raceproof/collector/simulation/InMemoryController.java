@@ -7,6 +7,7 @@ import io.raceproof.controller.leader.OccurrenceDeduplicator;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
@@ -69,6 +70,11 @@ public final class InMemoryController
   public InMemoryController(LongSupplier clockMicros, Consumer<Candidate> onCandidate) {
     this.clockMicros = clockMicros;
     this.onCandidate = onCandidate;
+    try {
+      state.applyCommand(new StateCommand.UpgradeFormat().encode());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     startTerm();
   }
 

@@ -121,14 +121,14 @@ final class StatusService implements StatusSource {
           return new ClusterStatus(
               events,
               sources.coverage().getWindowStatus(state),
-              nodes,
+              state.isUpgraded() ? nodes : StatusMigration.convertNodes(nodes),
               emitters,
               queue,
               findingCounts,
               hotKeys,
               listUnwatched(state),
               alerts,
-              services);
+              state.isUpgraded() ? services : StatusMigration.convertServices(services));
         });
   }
 

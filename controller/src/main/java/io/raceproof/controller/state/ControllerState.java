@@ -154,7 +154,7 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.RemoveNode remove) {
       getMembership().removeNode(remove.nodeId());
     } else if (command instanceof StateCommand.AddCollector add) {
-      getMembership().addCollector(add.member(), add.knownEpoch(), add.at());
+      getMembership().addCollector(add.member(), add.knownEpoch(), add.at(), upgraded);
     } else if (command instanceof StateCommand.ExpireCollectors expire) {
       getMembership().expireCollectors(expire.incarnations());
     } else if (command instanceof StateCommand.SetDraining drain) {

@@ -73,18 +73,22 @@ public final class Membership {
     drainingIds.remove(nodeId);
   }
 
-  void addCollector(Member member, long knownEpoch, Instant at) {
+  void addCollector(Member member, long knownEpoch, Instant at, boolean upgraded) {
     if (map.findCollector(member.incarnation()).isPresent() && knownEpoch <= map.epoch()) {
       return;
     }
-    if (knownEpoch > 0 && map.findCollector(member.incarnation()).isEmpty()) {
+    if (knownEpoch > 0 && (!upgraded || map.findCollector(member.incarnation()).isEmpty())) {
       rejoins.put(member.id(), new Rejoins(member.incarnation(), countRejoins(member, at) + 1, at));
     }
     registerNode(member);
     List<Member> collectors = new ArrayList<>(map.collectors());
     if (knownEpoch > map.epoch()) {
-      // This map does not describe the collectors' shards, so every partition is acquired again.
-      map = new ClusterMap(knownEpoch, List.of(), List.of(), List.of());
+      // This map does not describe the collectors' shards, so version 3 reassigns every partition.
+      map =
+          upgraded
+              ? new ClusterMap(knownEpoch, List.of(), List.of(), List.of())
+              : new ClusterMap(
+                  knownEpoch, map.collectors(), map.partitionOwners(), map.partitionEpochs());
     }
     collectors.removeIf(collector -> collector.id().equals(member.id()));
     collectors.add(member);

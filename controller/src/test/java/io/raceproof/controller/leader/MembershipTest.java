@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
@@ -20,6 +22,7 @@ import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
@@ -139,18 +142,46 @@ class MembershipTest {
 
   @Test
   void epochPassesAnyThatACollectorHasSeen() throws IOException {
-    var heartbeat =
-        new CollectorHeartbeat(
-            FIRST, 40, 0, List.of(), List.of(), List.of(), List.of(), CollectorHealth.NORMAL, null);
+    assertThat(reportLaterEpoch().epoch()).isEqualTo(41);
+  }
 
-    assertThat(
-            leader
-                .getService(CollectorRegistry.class)
-                .sendHeartbeat(heartbeat)
-                .assignment()
-                .map()
-                .epoch())
-        .isEqualTo(41);
+  @Test
+  void laterEpochReassignsEveryPartitionOnlyInVersion3() throws IOException {
+    assertThat(reportLaterEpoch().partitionEpochs()).containsOnly(41L);
+
+    leader = TestLeader.createVersion2();
+    sendStatus(FIRST, List.of());
+    List<Long> expectedEpochs = sendStatus(SECOND, List.of()).map().partitionEpochs();
+    assertThat(reportLaterEpoch().partitionEpochs()).isEqualTo(expectedEpochs);
+    assertThat(leader.state.getMembership().countRejoins(FIRST, leader.now)).isEqualTo(1);
+  }
+
+  @Test
+  void version2StatusHasNoNewEnumValue() throws IOException {
+    leader = TestLeader.createVersion2();
+    sendStatus(FIRST, List.of());
+    registerEmitter(7, "a", 1);
+    UnwatchedOperation disabledHook =
+        new UnwatchedOperation("redisson", UnwatchedOperation.DISABLED_HOOK_PREFIX + "1", 1);
+    sendStatus(
+        FIRST,
+        List.of(),
+        new EmitterProgress(
+            7,
+            1,
+            EpochMicros.of(leader.now),
+            new EmitterLedger(2, 2, 0, 0, 0, 0),
+            2,
+            List.of(),
+            List.of(disabledHook),
+            List.of()));
+    assertThat(Json.MAPPER.writeValueAsString(leader.getStatus()))
+        .doesNotContain("\"unknown\"", "\"hook_disabled\"")
+        .contains("is not supported");
+
+    leader.submitCommand(new StateCommand.UpgradeFormat().encode());
+    assertThat(Json.MAPPER.writeValueAsString(leader.getStatus()))
+        .contains("\"unknown\"", "\"hook_disabled\"");
   }
 
   @Test
@@ -298,6 +329,13 @@ class MembershipTest {
 
     assertThat(leader.getOnlyFinding().reason())
         .contains("late batch: emitter 0000000000000007, sequence 3-3");
+  }
+
+  private ClusterMap reportLaterEpoch() throws IOException {
+    var heartbeat =
+        new CollectorHeartbeat(
+            FIRST, 40, 0, List.of(), List.of(), List.of(), List.of(), CollectorHealth.NORMAL, null);
+    return leader.getService(CollectorRegistry.class).sendHeartbeat(heartbeat).assignment().map();
   }
 
   private HeartbeatReply.Assignment sendStatus(
