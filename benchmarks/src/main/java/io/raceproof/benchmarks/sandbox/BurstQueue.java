@@ -43,7 +43,9 @@ final class BurstQueue implements ReplayQueue {
   }
 
   @Override
-  public void renewLease(String workerId, long jobId) {}
+  public LeaseStatus renewLease(String workerId, long jobId) {
+    return LeaseStatus.RENEWED;
+  }
 
   @Override
   public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs) {

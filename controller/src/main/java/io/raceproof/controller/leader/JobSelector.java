@@ -5,6 +5,7 @@ import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.protocol.finding.Verdict;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,8 +28,11 @@ import java.util.stream.Collectors;
  * <p>Within a priority, the signature that has had the fewest replays comes first, then the pair of
  * endpoints that has had the fewest recently, then a job whose key has no backlog of its own, then
  * the job with the fewest cold services, then the oldest. In a backlog, every second lease takes
- * the class that appeared last instead; without an anomaly, that of an untested signature. Callers
- * hold the state's lock.
+ * the class that appeared last instead; without an anomaly, that of an untested signature.
+ *
+ * <p>While slow replays congest the slots, untested classes of the services and endpoints with the
+ * lowest {@link SlotUsage.Cost} precede all costlier jobs, and small candidates precede old ones.
+ * Callers hold the state's lock.
  */
 final class JobSelector {
   private static final List<Priority> ROTATION =
@@ -60,7 +64,11 @@ final class JobSelector {
   /** While other jobs wait, one lease in this many goes to sites that have a report. */
   static final int LEASES_PER_REPORTED_JOB = 64;
 
+  /** A job that has waited this long may preempt a costlier one. */
+  private static final Duration PREEMPTING_WAIT = Duration.ofMinutes(1);
+
   private final RecentReplays recent = new RecentReplays();
+  private final SlotUsage usage;
   private final UntestedClasses untested;
   private final Map<Priority, Long> backlogLeaseCounts = new EnumMap<>(Priority.class);
   private int rotationIndex;
@@ -69,7 +77,8 @@ final class JobSelector {
   private record RankedJob(
       Job job, long replayCount, long endpointReplayCount, long coldServiceCount) {}
 
-  JobSelector(UntestedClasses untested) {
+  JobSelector(UntestedClasses untested, SlotUsage usage) {
+    this.usage = usage;
     this.untested = untested;
   }
 
@@ -82,11 +91,12 @@ final class JobSelector {
 
   /**
    * A straggler with an anomaly precedes all but new anomalies, unless its worker proves other jobs
-   * at normal speed. Other ones get only idle slots.
+   * at normal speed or the slots are congested. Other ones get only idle slots.
    */
   Optional<Job> selectJob(ControllerState state, LeaseTable leases, Request request) {
     recent.expireReplays(request.now());
-    Optional<Job> waiting = selectWaitingJob(state, leases, request);
+    boolean congested = usage.isCongested(request.now());
+    Optional<Job> waiting = selectWaitingJob(state, leases, request, congested);
     return leases
         .streamStragglers(request.workerId(), request.now())
         .flatMap(id -> state.getJobs().findJob(id).stream())
@@ -96,13 +106,26 @@ final class JobSelector {
                 waiting.isEmpty()
                     || (job.witnessClass().isAnomalous()
                         && waiting.get().priority() != Priority.NEW_ANOMALY
+                        && !congested
                         && !leases.hasFastWorker(job.id())))
         .min(Comparator.comparing(Job::priority))
         .or(() -> waiting);
   }
 
+  /** Whether an untested class with a lower cost than {@code running} has waited too long. */
+  boolean hasPreemptingJob(ControllerState state, LeaseTable leases, Job running, Instant now) {
+    SlotUsage.Costs costs = usage.computeCosts();
+    SlotUsage.Cost runningCost = costs.getCost(state, running);
+    return state.getJobs().listJobs().stream()
+        .filter(job -> job.priority().isUntested() && !recent.hasReport(state, job))
+        .filter(job -> !now.isBefore(job.enqueuedAt().plus(PREEMPTING_WAIT)))
+        .filter(job -> !leases.listLeasedJobIds().contains(job.id()))
+        .filter(job -> !leases.isBackingOff(job.id(), now))
+        .anyMatch(job -> costs.getCost(state, job).compareTo(runningCost) < 0);
+  }
+
   private Optional<Job> selectWaitingJob(
-      ControllerState state, LeaseTable leases, Request request) {
+      ControllerState state, LeaseTable leases, Request request, boolean congested) {
     Set<Long> leasedJobIds = leases.listLeasedJobIds();
     int slotCount = request.slotCount();
     boolean admitsLargeJob =
@@ -131,8 +154,9 @@ final class JobSelector {
     if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
       available.removeIf(job -> runningSites.contains(RecentReplays.SitePair.of(job)));
     }
+    List<Job> jobs = deferReportedJobs(state, available);
     Map<Priority, List<Job>> waiting =
-        deferReportedJobs(state, available).stream()
+        (congested ? deferCostlyJobs(state, jobs) : jobs).stream()
             .collect(Collectors.groupingBy(this::getEffectivePriority));
     LongUnaryOperator endpointReplayCounts =
         id -> (long) runningCountsByEndpointPair.getOrDefault(id, 0) + recent.countReplays(id);
@@ -166,8 +190,24 @@ final class JobSelector {
                         jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
                             > KEY_BACKLOG_JOB_COUNT)
                 .thenComparingLong(RankedJob::coldServiceCount)
+                .thenComparingLong(ranked -> congested ? ranked.job().candidate().byteCount() : 0)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);
+  }
+
+  /** Removes the {@code jobs} that cost more than the cheapest untested class. */
+  private List<Job> deferCostlyJobs(ControllerState state, List<Job> jobs) {
+    SlotUsage.Costs costs = usage.computeCosts();
+    return jobs.stream()
+        .filter(job -> job.priority().isUntested())
+        .map(job -> costs.getCost(state, job))
+        .min(Comparator.naturalOrder())
+        .map(
+            minCost ->
+                jobs.stream()
+                    .filter(job -> costs.getCost(state, job).compareTo(minCost) <= 0)
+                    .toList())
+        .orElse(jobs);
   }
 
   /** Returns either the {@code jobs} whose sites have a report, or the others. */

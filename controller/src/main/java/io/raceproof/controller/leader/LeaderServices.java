@@ -44,7 +44,7 @@ public final class LeaderServices {
     coverage = new CoverageTracker(access);
     collectors = new CollectorService(access, coverage);
     UntestedClasses untested = new UntestedClasses();
-    leases = new LeaseService(access, nodes, new JobSelector(untested));
+    leases = new LeaseService(access, nodes, untested);
     admission = new AdmissionService(access, nodes, untested);
     reviewer = new ReportReviewer(access, nodes, coverage);
     retries = new RetryService(access, nodes);

@@ -39,6 +39,7 @@ final class LeaseService implements ReplayQueue {
   private final StateAccess access;
   private final NodeService nodes;
   private final LeaseTable leases = new LeaseTable();
+  private final SlotUsage usage = new SlotUsage();
   private final JobSelector selector;
 
   /** By job id, the {@link ReplayJob#reportedProofs} of its running leases. */
@@ -75,10 +76,10 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
-  LeaseService(StateAccess access, NodeService nodes, JobSelector selector) {
+  LeaseService(StateAccess access, NodeService nodes, UntestedClasses untested) {
     this.access = access;
     this.nodes = nodes;
-    this.selector = selector;
+    this.selector = new JobSelector(untested, usage);
   }
 
   @Override
@@ -99,7 +100,7 @@ final class LeaseService implements ReplayQueue {
               if (job == null) {
                 return Optional.empty();
               }
-              leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
+              extendLease(state, job, workerId, now);
               LeasedJob lease = LeasedJob.of(state, job, now);
               sentProofs
                   .computeIfAbsent(job.id(), unused -> new HashSet<>())
@@ -110,13 +111,43 @@ final class LeaseService implements ReplayQueue {
   }
 
   @Override
-  public void renewLease(String workerId, long jobId) {
-    access.runLocked(
+  public LeaseStatus renewLease(String workerId, long jobId) throws IOException {
+    return access.callLocked(
         state -> {
-          if (state.getJobs().findJob(jobId).isPresent()) {
-            leases.extendLease(jobId, workerId, getFingerprints(workerId), access.getTime());
+          Job job = state.getJobs().findJob(jobId).orElse(null);
+          if (job == null) {
+            return LeaseStatus.RENEWED;
           }
+          Instant now = access.getTime();
+          SlotUsage.LeaseId lease = extendLease(state, job, workerId, now);
+          if (usage.isPreemptible(job, now) && selector.hasPreemptingJob(state, leases, job, now)) {
+            usage.recordPreemption(state, job, lease, now);
+          }
+          return usage.isPreempted(lease) ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
         });
+  }
+
+  private SlotUsage.LeaseId extendLease(
+      ControllerState state, Job job, String workerId, Instant now) {
+    leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
+    SlotUsage.LeaseId lease = findLeaseId(job, workerId).orElseThrow();
+    usage.recordRun(state, job, lease, now);
+    return lease;
+  }
+
+  private Optional<SlotUsage.LeaseId> findLeaseId(Job job, String workerId) {
+    return leases
+        .findLease(job.id(), workerId)
+        .map(lease -> new SlotUsage.LeaseId(job.id(), workerId, lease.startedAt()));
+  }
+
+  private void recordVerdict(ControllerState state, Job job, String workerId, Verdict verdict) {
+    Instant now = access.getTime();
+    selector.recordVerdict(state, job, verdict, now);
+    findLeaseId(job, workerId)
+        .ifPresent(
+            lease ->
+                usage.recordVerdict(state, job, lease, verdict instanceof Verdict.Confirmed, now));
   }
 
   @Override
@@ -137,7 +168,7 @@ final class LeaseService implements ReplayQueue {
               state
                   .getJobs()
                   .findJob(jobId)
-                  .ifPresent(job -> selector.recordVerdict(state, job, verdict, access.getTime()));
+                  .ifPresent(job -> recordVerdict(state, job, workerId, verdict));
               if (verdict instanceof Verdict.Confirmed confirmed) {
                 services.addAll(confirmed.proof().listServices());
                 leases
@@ -208,6 +239,7 @@ final class LeaseService implements ReplayQueue {
                         .isBefore(now),
                 now));
     access.runLocked(state -> sentProofs.keySet().retainAll(leases.listLeasedJobIds()));
+    access.runLocked(state -> usage.expireRuns(state, now));
   }
 
   /** Returns the findings whose replays keep losing their workers. The caller holds the lock. */

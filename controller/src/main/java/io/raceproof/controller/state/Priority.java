@@ -11,5 +11,9 @@ public enum Priority {
   /** A report's schedule on a new build. */
   RERUN,
   /** Another witness of a class without an anomaly, or a class that an earlier build passed. */
-  RESAMPLE
+  RESAMPLE;
+
+  public boolean isUntested() {
+    return this == NEW_ANOMALY || this == NEW_CLASS;
+  }
 }

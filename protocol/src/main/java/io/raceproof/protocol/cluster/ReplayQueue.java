@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The controller's interface for sandbox workers. Calls block and may be retried. */
 public interface ReplayQueue {
+  enum LeaseStatus {
+    RENEWED,
+    /** The worker must end the replay without a verdict, because another job needs its slot. */
+    PREEMPTED
+  }
+
   /**
    * Leases the next job, or returns null if none is waiting. A lease that is not renewed within 10
    * s returns to the queue.
@@ -15,7 +21,8 @@ public interface ReplayQueue {
    */
   @Nullable ReplayJob leaseJob(String workerId, Set<String> warmServices) throws IOException;
 
-  void renewLease(String workerId, long jobId) throws IOException;
+  /** A controller of an earlier release returns null, which means renewed. */
+  @Nullable LeaseStatus renewLease(String workerId, long jobId) throws IOException;
 
   void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
       throws IOException;

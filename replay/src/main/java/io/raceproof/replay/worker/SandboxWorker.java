@@ -22,7 +22,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -65,12 +64,17 @@ public final class SandboxWorker implements AutoCloseable {
   private final Isolation isolation;
   private final ArchiveCache archives;
   private final BuildFingerprints builds = new BuildFingerprints();
-  private final List<Sandbox> slots;
+  private final SandboxOptions options;
+
+  /** The open sandboxes. A preemption removes and closes one, and its job adds a new one. */
+  private final Set<Sandbox> slots = ConcurrentHashMap.newKeySet();
 
   /** Most recently used first. Only the dispatcher removes elements. */
   private final BlockingDeque<Sandbox> idleSlots;
 
-  private final Set<Long> leasedJobIds = ConcurrentHashMap.newKeySet();
+  /** The id of each busy slot's job. Guards a slot's changes from busy to idle or preempted. */
+  private final Map<Sandbox, Long> leasedJobIds = new ConcurrentHashMap<>();
+
   private final AtomicLong completedJobCount = new AtomicLong();
   private final AtomicReference<ProvenCauses> provenCauses =
       new AtomicReference<>(ProvenCauses.NONE);
@@ -99,10 +103,10 @@ public final class SandboxWorker implements AutoCloseable {
     isolation = options.isolation();
     archives =
         new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
-    slots =
-        Stream.generate(() -> new Sandbox(options, archives, builds))
-            .limit(options.slotCount())
-            .toList();
+    this.options = options;
+    Stream.generate(() -> new Sandbox(options, archives, builds))
+        .limit(options.slotCount())
+        .forEach(slots::add);
     idleSlots = new LinkedBlockingDeque<>(slots);
   }
 
@@ -113,7 +117,7 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   public Status getStatus() {
-    return new Status(isolation, slots.size(), leasedJobIds.size(), completedJobCount.get());
+    return new Status(isolation, options.slotCount(), leasedJobIds.size(), completedJobCount.get());
   }
 
   /** Ends every sandbox. Running jobs get no verdict and return to the queue. */
@@ -149,7 +153,7 @@ public final class SandboxWorker implements AutoCloseable {
       }
       Sandbox slot = selectSlot(candidate);
       idleSlots.remove(slot);
-      leasedJobIds.add(job.jobId());
+      leasedJobIds.put(slot, job.jobId());
       startTask(() -> runJob(job, candidate, slot));
     }
   }
@@ -205,6 +209,10 @@ public final class SandboxWorker implements AutoCloseable {
                   configuration.get(),
                   readers.addTo(job.bundle().proof().readerExamples()));
       readers.checkLookups();
+      if (!slots.contains(slot)) {
+        LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
+        return;
+      }
       if (slot.wasLastRequestKilled()) {
         LOGGER.warn("job {} will be repeated, because its sandbox was killed", job.jobId());
         return;
@@ -237,8 +245,24 @@ public final class SandboxWorker implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("job {} will be retried after a failed lookup: {}", job.jobId(), e.getMessage());
     } finally {
-      leasedJobIds.remove(job.jobId());
-      idleSlots.addFirst(slot);
+      releaseSlot(slot);
+    }
+  }
+
+  private void releaseSlot(Sandbox slot) {
+    synchronized (leasedJobIds) {
+      leasedJobIds.remove(slot);
+      Sandbox idle = slots.contains(slot) ? slot : new Sandbox(options, archives, builds);
+      slots.add(idle);
+      idleSlots.addFirst(idle);
+    }
+  }
+
+  private void preemptJob(Sandbox slot, long jobId) {
+    synchronized (leasedJobIds) {
+      if (Objects.equals(leasedJobIds.get(slot), jobId) && slots.remove(slot)) {
+        slot.close();
+      }
     }
   }
 
@@ -255,9 +279,12 @@ public final class SandboxWorker implements AutoCloseable {
   private void renewLeases() throws InterruptedException {
     while (!threads.isShutdown()) {
       Thread.sleep(RENEWAL_INTERVAL_MILLIS);
-      for (long jobId : leasedJobIds) {
+      for (Map.Entry<Sandbox, Long> lease : leasedJobIds.entrySet()) {
+        long jobId = lease.getValue();
         try {
-          queue.renewLease(workerId, jobId);
+          if (queue.renewLease(workerId, jobId) == ReplayQueue.LeaseStatus.PREEMPTED) {
+            preemptJob(lease.getKey(), jobId);
+          }
         } catch (IOException | RuntimeException e) {
           LOGGER.debug("cannot renew the lease of job " + jobId, e);
         }

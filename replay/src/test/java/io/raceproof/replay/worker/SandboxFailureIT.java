@@ -52,15 +52,7 @@ class SandboxFailureIT {
     queue.addJob(1);
     AtomicReference<Configuration> configuration =
         new AtomicReference<>(createConfiguration(TIMEOUT, "sleep", "600"));
-    try (SandboxWorker worker =
-        new SandboxWorker(
-            "worker",
-            queue,
-            CollectorDirectory.NONE,
-            configuration::get,
-            () -> 0,
-            options,
-            directory.resolve("data"))) {
+    try (SandboxWorker worker = createWorker(queue, configuration)) {
       worker.start();
       ProcessHandle service =
           await().atMost(TIMEOUT).until(SandboxFailureIT::findSleep, Optional::isPresent).get();
@@ -76,6 +68,26 @@ class SandboxFailureIT {
   }
 
   @Test
+  void preemptedJobGetsNoVerdictAndFreesItsSlot() throws IOException {
+    FixedQueue queue = new FixedQueue();
+    queue.addJob(1);
+    AtomicReference<Configuration> configuration =
+        new AtomicReference<>(createConfiguration(TIMEOUT.multipliedBy(2), "sleep", "600"));
+    try (SandboxWorker worker = createWorker(queue, configuration)) {
+      worker.start();
+      await().atMost(TIMEOUT).until(() -> findSleep().isPresent());
+      configuration.set(createConfiguration(TIMEOUT, "false"));
+      queue.addJob(2);
+
+      queue.preemptedJobId = 1;
+
+      await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
+      assertThat(queue.completedJobIds).containsExactly(2L);
+      await().atMost(TIMEOUT).until(() -> findSleep().isEmpty());
+    }
+  }
+
+  @Test
   void serviceThatHungAtStartUpIsNotStartedAgain() {
     // Each start prints a different line.
     Configuration configuration =
@@ -87,6 +99,18 @@ class SandboxFailureIT {
       assertThat(sandbox.checkService(SERVICE, configuration, ReaderSource.NONE).detail())
           .isEqualTo(first);
     }
+  }
+
+  private SandboxWorker createWorker(FixedQueue queue, AtomicReference<Configuration> configuration)
+      throws IOException {
+    return new SandboxWorker(
+        "worker",
+        queue,
+        CollectorDirectory.NONE,
+        configuration::get,
+        () -> 0,
+        options,
+        directory.resolve("data"));
   }
 
   private static Optional<ProcessHandle> findSleep() {
@@ -106,6 +130,7 @@ class SandboxFailureIT {
   private static final class FixedQueue implements ReplayQueue {
     final Queue<ReplayJob> jobs = new ConcurrentLinkedQueue<>();
     final List<Long> completedJobIds = new CopyOnWriteArrayList<>();
+    volatile long preemptedJobId = -1;
 
     void addJob(long jobId) {
       Candidate candidate =
@@ -125,7 +150,9 @@ class SandboxFailureIT {
     }
 
     @Override
-    public void renewLease(String workerId, long jobId) {}
+    public LeaseStatus renewLease(String workerId, long jobId) {
+      return jobId == preemptedJobId ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
+    }
 
     @Override
     public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs) {

@@ -1,0 +1,120 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static io.raceproof.controller.leader.Samples.createWitness;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A simulated worker, on which slow replays must not delay the others' verdicts. */
+class SlowReplayTest {
+  private static final int TIMEOUT_SECONDS = 240;
+
+  private record RunningJob(ReplayJob job, Witness witness, int endSecond) {}
+
+  private final TestLeader leader = new TestLeader();
+  private final Map<Witness, Integer> durations = new HashMap<>();
+  private final Map<Witness, Integer> verdictSeconds = new HashMap<>();
+  private final List<RunningJob> running = new ArrayList<>();
+  private int second;
+  private int preemptionCount;
+
+  @ParameterizedTest
+  @CsvSource({"1,35", "1,80", "1,240", "2,35", "2,240", "16,240"})
+  void otherServiceIsReplayedAheadOfManySlowAnomalies(int slotCount, int slowSeconds)
+      throws IOException {
+    for (int index = 1; index <= 20 * slotCount; index++) {
+      submitJob(createAnomaly(index), "slow", index, slowSeconds);
+    }
+    runWorker(slotCount, 5);
+    List<Witness> healthy =
+        List.of(createWitness(1001, 1, Anomaly.NONE), createWitness(1002, 1, Anomaly.NONE));
+    for (Witness witness : healthy) {
+      submitJob(witness, "healthy", 1000, 10);
+    }
+
+    runWorker(slotCount, 130);
+
+    assertThat(verdictSeconds).containsKeys(healthy.get(0), healthy.get(1));
+  }
+
+  @Test
+  void otherEndpointOfTheSlowServiceIsReplayed() throws IOException {
+    for (int index = 1; index <= 8; index++) {
+      submitJob(createAnomaly(index), "shop", 1, TIMEOUT_SECONDS);
+    }
+    Witness healthy = createAnomaly(100);
+    submitJob(healthy, "shop", 2, 10);
+
+    runWorker(1, 110);
+
+    assertThat(verdictSeconds).containsOnlyKeys(healthy);
+  }
+
+  @Test
+  void slowJobEndsDespiteAStreamOfNewClasses() throws IOException {
+    Witness slow = createAnomaly(1);
+    submitJob(slow, "slow", 1, 230);
+    for (int index = 2; index < 32; index++) {
+      runWorker(1, 20);
+      submitJob(createAnomaly(index), "healthy", index, 2);
+    }
+
+    assertThat(verdictSeconds).containsKey(slow);
+    assertThat(preemptionCount).isEqualTo(2);
+  }
+
+  @Test
+  void uniformlySlowJobsLoseOneRunInAll() throws IOException {
+    for (int index = 1; index <= 8; index++) {
+      submitJob(createAnomaly(index), "service-" + index, index, 100);
+    }
+
+    runWorker(1, 900);
+
+    assertThat(verdictSeconds).hasSize(8);
+    assertThat(preemptionCount).isEqualTo(1);
+  }
+
+  private void submitJob(Witness witness, String service, int endpointId, int durationSeconds)
+      throws IOException {
+    durations.put(witness, durationSeconds);
+    leader.submitCandidate(Samples.createCandidate(witness, service, "build-1", endpointId));
+  }
+
+  private void runWorker(int slotCount, int secondCount) throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    for (int endSecond = second + secondCount; second < endSecond; second++) {
+      leader.reportWorker(TestLeader.WORKER, 1);
+      for (Iterator<RunningJob> iterator = running.iterator(); iterator.hasNext(); ) {
+        RunningJob each = iterator.next();
+        if (second >= each.endSecond()) {
+          leader.completeJob(each.job(), Samples.REFUTED);
+          verdictSeconds.put(each.witness(), second);
+          iterator.remove();
+        } else if (queue.renewLease(TestLeader.WORKER, each.job().jobId())
+            == ReplayQueue.LeaseStatus.PREEMPTED) {
+          preemptionCount++;
+          iterator.remove();
+        }
+      }
+      for (ReplayJob job; running.size() < slotCount && (job = leader.leaseJob()) != null; ) {
+        Witness witness = job.decodeCandidate().witness();
+        running.add(new RunningJob(job, witness, second + durations.get(witness)));
+      }
+      leader.advanceSeconds(1);
+    }
+  }
+}
