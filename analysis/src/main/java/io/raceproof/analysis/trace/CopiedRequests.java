@@ -14,6 +14,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Separates two requests that carried one copied context to two processes, as a proxy's retry does.
- * Their events share a trace id and step paths. Each becomes the root of a trace of its own, like
- * any request from outside.
+ * Their events share a trace id and step paths. If they race with each other, each becomes the root
+ * of a trace of its own, like any request from outside. Otherwise the trace keeps one of them.
  */
 public final class CopiedRequests {
   private final Map<StepPath, List<Event>> eventsByPath;
@@ -65,6 +66,53 @@ public final class CopiedRequests {
   }
 
   /**
+   * Returns the events of all but one request of each copied context. It keeps a request that made
+   * an access of {@code witness}, and otherwise the last to end, whose response the caller got.
+   */
+  public static Set<Event> findOtherAttempts(Witness witness, Collection<Event> events) {
+    Map<EventId, List<Event>> entriesById =
+        events.stream()
+            .filter(event -> event.kind() == EventKind.ENTRY)
+            .collect(Collectors.groupingBy(Event::getId));
+    Set<Event> removed = new HashSet<>();
+    entriesById.values().stream()
+        .filter(entries -> entries.size() > 1)
+        .sorted(Comparator.comparingInt(entries -> entries.get(0).getPath().depth()))
+        .forEach(
+            entries -> {
+              CopiedRequests trace = new CopiedRequests(entries.get(0).getId().traceId(), events);
+              Comparator<Event> preference =
+                  Comparator.comparing((Event entry) -> trace.causesAccess(entry, witness))
+                      .thenComparingLong(entry -> entry.position().endMicros());
+              entries.stream()
+                  .filter(entry -> !removed.contains(entry))
+                  .sorted(preference.reversed())
+                  .skip(1)
+                  .toList()
+                  .forEach(entry -> removed.addAll(trace.findMembers(entry)));
+            });
+    return removed;
+  }
+
+  private boolean causesAccess(Event entry, Witness witness) {
+    return Stream.of(witness.first(), witness.second())
+        .filter(id -> id.traceId() == entry.position().traceId())
+        .flatMap(id -> listAccessEvents(witness, id).stream())
+        .filter(
+            event ->
+                event.position().endMicros() >= witness.startMicros()
+                    && event.position().startMicros() <= witness.endMicros())
+        .anyMatch(event -> listAncestors(event).contains(entry));
+  }
+
+  private Set<Event> findMembers(Event root) {
+    return eventsByPath.values().stream()
+        .flatMap(List::stream)
+        .filter(member -> listAncestors(member).contains(root))
+        .collect(Collectors.toSet());
+  }
+
+  /**
    * Returns the events at {@code id} that access the witness's key, the nearest to its end first.
    */
   private List<Event> listAccessEvents(Witness witness, EventId id) {
@@ -92,10 +140,7 @@ public final class CopiedRequests {
     return new Copy(
         Hashing.combineHashes(event.position().traceId(), event.origin().emitterId()),
         root,
-        eventsByPath.values().stream()
-            .flatMap(List::stream)
-            .filter(member -> listAncestors(member).contains(root))
-            .collect(Collectors.toSet()));
+        findMembers(root));
   }
 
   /** Returns {@code event}, then the entries and calls that led to it. */

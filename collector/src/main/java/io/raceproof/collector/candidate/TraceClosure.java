@@ -48,6 +48,7 @@ final class TraceClosure {
   private final Set<Long> relatedTraceIds = new LinkedHashSet<>();
   private final List<Link> checkLinks = new ArrayList<>();
   private final Set<String> omissions = new LinkedHashSet<>();
+  private Set<Event> otherAttempts = Set.of();
   private Witness witness;
 
   private long byteCount;
@@ -82,7 +83,11 @@ final class TraceClosure {
     eventsByTrace.clear();
     eventsByMessage.clear();
     byteCount = 0;
+    otherAttempts = CopiedRequests.findOtherAttempts(witness, separation.events());
     for (Event event : separation.events()) {
+      if (!otherAttempts.isEmpty() && otherAttempts.contains(event)) {
+        continue;
+      }
       if (eventsByTrace
               .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())
               .putIfAbsent(event.getPath(), event)
@@ -115,7 +120,18 @@ final class TraceClosure {
 
   /** Describes what the limits exclude from the closure. */
   List<String> listOmissions() {
-    return List.copyOf(omissions);
+    List<String> descriptions = new ArrayList<>(omissions);
+    if (otherAttempts.stream()
+        .anyMatch(event -> traceIds.contains(event.position().traceId()) && mayHaveEffect(event))) {
+      descriptions.add("the effects of another attempt of a retried call");
+    }
+    return descriptions;
+  }
+
+  private static boolean mayHaveEffect(Event event) {
+    return event.kind() == EventKind.CALL
+        || (event.kind() == EventKind.COMMAND && !event.messages().isEmpty())
+        || event.accesses().stream().anyMatch(access -> access.type().isWrite());
   }
 
   long getByteCount() {

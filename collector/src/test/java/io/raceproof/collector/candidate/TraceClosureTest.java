@@ -3,9 +3,11 @@ package io.raceproof.collector.candidate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.collector.simulation.TraceBuilder;
+import io.raceproof.collector.simulation.TraceBuilder.Step;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
@@ -16,6 +18,7 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,64 @@ class TraceClosureTest {
     assertThat(closure.getByteCount()).isPositive().isEqualTo(byteCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, READ, 0", "true, READ, 0", "false, WRITE, 1"})
+  void keepsTheLastAttemptOfARetriedCall(boolean reversed, AccessType type, int omissionCount) {
+    List<Event> events = createRetriedCall(type);
+    if (reversed) {
+      Collections.reverse(events);
+    }
+
+    closure.addEvents(events);
+
+    Trace trace = closure.listRequiredTraces().get(0);
+    assertThat(TraceCompleteness.findMissingPart(trace)).isNull();
+    assertThat(trace.events())
+        .extracting(event -> event.origin().instanceId())
+        .containsExactly("caller", "caller", "second", "second", "second");
+    assertThat(closure.listOmissions()).hasSize(omissionCount);
+  }
+
+  @Test
+  void keepsTheAttemptThatMadeTheAccessOfTheWitness() {
+    TraceClosure retried =
+        new TraceClosure(
+            new Witness(
+                Signature.of(0, 1, 2),
+                0,
+                Anomaly.NONE,
+                TraceBuilder.getResource("stock").hashKey(),
+                new EventId(PUBLISHER_ID, StepPath.of(1, 1)),
+                new EventId(2, StepPath.of(1)),
+                List.of(),
+                10,
+                25));
+
+    retried.addEvents(createRetriedCall(AccessType.WRITE).subList(0, 2));
+    retried.addEvents(createRetriedCall(AccessType.WRITE).subList(4, 7));
+    retried.addEvents(createRetriedCall(AccessType.WRITE));
+
+    assertThat(retried.listRequiredTraces().get(0).events())
+        .extracting(event -> event.origin().instanceId())
+        .containsExactly("caller", "caller", "first", "first");
+  }
+
+  /** Two instances receive one call. The first ends after one access of {@code firstType}. */
+  private static List<Event> createRetriedCall(AccessType firstType) {
+    TraceBuilder trace = new TraceBuilder(PUBLISHER_ID, 0, "orders");
+    Origin caller = new Origin(1, "orders", "caller", "");
+    Origin first = new Origin(2, "billing", "first", "");
+    Origin second = new Origin(3, "billing", "second", "");
+    return Arrays.asList(
+        trace.createMessage(EventKind.ENTRY, new Step(caller, Label.of(0), 0, 90)),
+        trace.createMessage(EventKind.CALL, new Step(caller, Label.of(1), 5, 80)),
+        trace.createMessage(EventKind.ENTRY, new Step(first, Label.of(1, 0), 10, 20)),
+        trace.createCommand(new Step(first, Label.of(1, 1), 12, 14), "stock", firstType),
+        trace.createMessage(EventKind.ENTRY, new Step(second, Label.of(1, 0), 30, 70)),
+        trace.createCommand(new Step(second, Label.of(1, 1), 40, 42), "stock", firstType),
+        trace.createCommand(new Step(second, Label.of(1, 2), 50, 52), "order", AccessType.WRITE));
+  }
+
   private void addMessage(long traceId, EventKind kind, String service, long messageId) {
     closure.addEvents(List.of(createEvent(traceId, 0, kind, service, messageId)));
   }
@@ -120,8 +181,7 @@ class TraceClosureTest {
     return new TraceBuilder(traceId, micros, "orders")
         .createEvent(
             kind,
-            new TraceBuilder.Step(
-                new Origin(1, service, service, ""), Label.of(step), micros, micros),
+            new Step(new Origin(1, service, service, ""), Label.of(step), micros, micros),
             Bytes.EMPTY,
             List.of(),
             List.of(new MessageLink(messageId, 0)));

@@ -156,8 +156,8 @@ final class JobSelector {
     }
     List<Job> jobs = deferReportedJobs(state, available);
     Map<Priority, List<Job>> waiting =
-        (congested ? deferCostlyJobs(state, jobs) : jobs).stream()
-            .collect(Collectors.groupingBy(this::getEffectivePriority));
+        (congested ? deferCostlyJobs(state, jobs) : jobs)
+            .stream().collect(Collectors.groupingBy(this::getEffectivePriority));
     LongUnaryOperator endpointReplayCounts =
         id -> (long) runningCountsByEndpointPair.getOrDefault(id, 0) + recent.countReplays(id);
     Priority priority = selectPriority(waiting.keySet());
