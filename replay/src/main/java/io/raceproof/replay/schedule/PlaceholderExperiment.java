@@ -96,6 +96,10 @@ public final class PlaceholderExperiment {
     } catch (SandboxException | UnmeasuredCallException diverged) {
       return;
     }
+    if (placeholders.stream()
+        .anyMatch(each -> each.copyRequired() && !isStored(each, original, variants))) {
+      return;
+    }
     Set<String> copies = new HashSet<>(Set.of("null"));
     for (Placeholder placeholder : placeholders) {
       if (placeholder.alternatives().containsAll(List.of("0", "1"))) {
@@ -117,6 +121,25 @@ public final class PlaceholderExperiment {
                 actual ->
                     subtractTokens(stable, actual).isEmpty()
                         && countNumbers(subtractTokens(actual, stable)) <= countNumbers(noise)));
+  }
+
+  /** Whether one of {@code variants} writes its alternative for {@code placeholder} to a store. */
+  private static boolean isStored(Placeholder placeholder, Run original, List<Run> variants) {
+    List<String> alternatives =
+        placeholder.alternatives().stream().flatMap(PlaceholderExperiment::splitTokens).toList();
+    List<String> originalTokens = listWrittenTokens(original);
+    return variants.stream()
+        .flatMap(variant -> subtractTokens(listWrittenTokens(variant), originalTokens).stream())
+        .anyMatch(alternatives::contains);
+  }
+
+  private static List<String> listWrittenTokens(Run run) {
+    return run.steps().stream()
+        .map(RunStep::event)
+        .filter(event -> event.accesses().stream().anyMatch(access -> access.type().isWrite()))
+        .map(PlaceholderExperiment::describeOutput)
+        .flatMap(PlaceholderExperiment::splitTokens)
+        .toList();
   }
 
   private static List<StoreState.Entry> listReplacements(

@@ -276,8 +276,8 @@ abstract class ConstraintContract extends SeedingContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"status, false", "*, true"})
-  void unrecordedQueryOfOnlyUnknownValuesIsNotSampled(String columns, boolean sampled)
+  @CsvSource({"status, true", "*, false"})
+  void unrecordedQueryOfOnlyUnknownValuesRequiresACopy(String columns, boolean copyRequired)
       throws Exception {
     List<Event> recorded = recordRequest(production, "SELECT amount FROM orders WHERE id = 1001");
 
@@ -286,7 +286,11 @@ abstract class ConstraintContract extends SeedingContract {
                 .findUnknownReads(
                     recordRequest(sandbox, "SELECT " + columns + " FROM orders WHERE id = 1001")))
         .singleElement()
-        .matches(read -> read.placeholders().isEmpty() != sampled);
+        .satisfies(
+            read ->
+                assertThat(read.placeholders())
+                    .isNotEmpty()
+                    .allMatch(placeholder -> placeholder.copyRequired() == copyRequired));
   }
 
   private void executeOnBoth(List<String> statements) throws SQLException {

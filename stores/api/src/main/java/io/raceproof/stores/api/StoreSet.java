@@ -384,7 +384,10 @@ public final class StoreSet implements Closeable {
         read.placeholders().stream()
             .map(
                 each ->
-                    new Placeholder(names.renameResource(root, each.cell()), each.alternatives()))
+                    new Placeholder(
+                        names.renameResource(root, each.cell()),
+                        each.alternatives(),
+                        each.copyRequired()))
             .toList(),
         read.rowKey(),
         read.mayBeNew());

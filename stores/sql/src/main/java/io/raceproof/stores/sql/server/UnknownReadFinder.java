@@ -321,18 +321,18 @@ final class UnknownReadFinder {
         knowledge.listUnknownCells(
             scan, isTested.or(column -> !valuesReproduced && scan.scan().returnsColumn(column)));
     if (!cells.isEmpty()) {
+      boolean copyRequired = readsOnlyUnknownValues(statement, scan, cells);
       List<Placeholder> placeholders =
           cells.stream()
               .filter(cell -> !isTested.test(cell.column()))
               .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
+              .map(each -> new Placeholder(each.cell(), each.alternatives(), copyRequired))
               .toList();
       addUnknownRows(
           statement,
           scan,
           "column " + cells.get(0).column() + " of",
-          placeholders.size() == cells.size() && !readsOnlyUnknownValues(statement, scan, cells)
-              ? placeholders
-              : List.of(),
+          placeholders.size() == cells.size() ? placeholders : List.of(),
           cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())));
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
@@ -381,7 +381,7 @@ final class UnknownReadFinder {
 
   /**
    * Whether production never sent {@code query}, and it selects nothing but unknown {@code cells}.
-   * The code then asks for just those values, and may compare them with one that no sample has.
+   * The code then asks for just those values, so it compares those that it does not store.
    */
   private boolean readsOnlyUnknownValues(
       BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
