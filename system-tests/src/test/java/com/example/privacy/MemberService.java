@@ -33,7 +33,8 @@ public record MemberService(int redisPort, String databaseUrl) {
   public static final String SCHEMA =
       "CREATE TABLE accounts (iban varchar(34) PRIMARY KEY, holder text, pin_code text, remark text,"
           + " document bytea, balance bigint);"
-          + " CREATE TABLE people (id int PRIMARY KEY, password text, last_name text, balance bigint)";
+          + " CREATE TABLE people (id int PRIMARY KEY, password text, last_name text, balance bigint);"
+          + " CREATE TABLE settings (name text, value text)";
 
   private static final long RACE_WINDOW_MILLIS = 100;
 

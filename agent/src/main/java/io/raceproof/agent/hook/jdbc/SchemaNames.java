@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.agent.redact.SiblingNames;
 import io.raceproof.stores.sql.model.SqlDialect;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -53,7 +54,10 @@ record SchemaNames(
       ORDER BY 1, 2, 4
       """;
 
-  /** Reads the catalog of {@code schema}, and keeps the names that {@code filter} accepts. */
+  /**
+   * Reads the catalog of {@code schema}, and keeps labels, their values, and the names that {@code
+   * filter} accepts.
+   */
   static SchemaNames readNames(
       Connection connection, SqlDialect dialect, String schema, Predicate<String> filter)
       throws SQLException {
@@ -74,7 +78,10 @@ record SchemaNames(
                     rows.getString(2).toLowerCase(Locale.ROOT), unused -> new HashMap<>());
         String name = rows.getString(3);
         index = rows.getInt(4) == 1 ? 0 : index;
-        if (name != null && filter.test(name)) {
+        if (name != null
+            && (filter.test(name)
+                || SiblingNames.isLabelField(name)
+                || SiblingNames.isValueField(name))) {
           names.put(index, name);
         }
         index += name == null ? 0 : 1;
