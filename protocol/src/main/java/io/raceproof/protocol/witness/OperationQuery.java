@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record OperationQuery(long emitterId, long targetHash, @Nullable OperationQuery fallback) {
   private static final long ALL_EMITTERS = 0;
 
+  /** Collectors of earlier releases take this for an emitter without batches. */
+  private static final long ALL_WRITERS = 1;
+
   public OperationQuery(long emitterId, long targetHash) {
     this(emitterId, targetHash, null);
   }
@@ -27,6 +30,11 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   /** Selects the reads and writes of {@code resource} by any process. */
   public static OperationQuery ofAccesses(Resource resource) {
     return new OperationQuery(ALL_EMITTERS, resource.hashKey());
+  }
+
+  /** Selects the writes of {@code resource} by any process. */
+  public static OperationQuery ofWrites(Resource resource) {
+    return new OperationQuery(ALL_WRITERS, resource.hashKey());
   }
 
   public static OperationQuery ofRead(Origin origin, Resource resource) {
@@ -44,7 +52,7 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   }
 
   public boolean coversAllEmitters() {
-    return emitterId == ALL_EMITTERS;
+    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS;
   }
 
   public boolean matches(Event event) {
@@ -53,6 +61,7 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
     }
     if (coversAllEmitters()) {
       return event.accesses().stream()
+          .filter(access -> emitterId == ALL_EMITTERS || access.type().isWrite())
           .anyMatch(access -> access.resource().hashKey() == targetHash);
     }
     return event.kind() == EventKind.CALL

@@ -2,6 +2,9 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Actor;
+import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
@@ -46,6 +49,15 @@ record CandidateProver(
                     byteCount,
                     MAX_PROOF_BYTES),
             "let the race occur on smaller values");
+      }
+      if (confirmed.proof().evidence() == Evidence.PREDICTED) {
+        List<Trace> actors =
+            confirmed.proof().actors().stream()
+                .map(Actor::traceId)
+                .distinct()
+                .flatMap(traceId -> candidate.findTrace(traceId).stream())
+                .toList();
+        return new SeedInstants(operations, actors).findDoubt().orElse(verdict);
       }
     }
     return verdict;

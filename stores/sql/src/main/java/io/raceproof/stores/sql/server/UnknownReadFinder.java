@@ -380,7 +380,7 @@ final class UnknownReadFinder {
   }
 
   /**
-   * Whether production never sent {@code query}, and it selects nothing but unknown {@code cells}.
+   * Whether no actor sent {@code query} in production, and it selects nothing but unknown {@code cells}.
    * The code then asks for just those values, so it compares those that it does not store.
    */
   private boolean readsOnlyUnknownValues(
@@ -389,7 +389,7 @@ final class UnknownReadFinder {
     return query.getModel().kind() == Kind.SELECT
         && query.scans().size() == 1
         && !query.getModel().traits().contains(StatementModel.Trait.LOCKING)
-        && knowledge.streamRepetitions(query).findAny().isEmpty()
+        && knowledge.streamRepetitions(query).noneMatch(state.getReplayedStatements()::contains)
         && columns.containsAll(scan.scan().valueColumns())
         && !scan.table().getRowKey().containsAll(columns);
   }

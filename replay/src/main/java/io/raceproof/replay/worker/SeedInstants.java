@@ -1,0 +1,116 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.Events;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks that the values which different actors read existed at one instant. A seed takes each key
+ * from its first read, so it may combine a value that a third request replaced with one that was
+ * written only then, such as the old and the new holder of a role.
+ *
+ * @param actors the recorded traces of a proof's actors
+ */
+record SeedInstants(OperationSource operations, List<Trace> actors) {
+  /** Each key costs a lookup in the collectors' logs. */
+  private static final int MAX_KEY_COUNT = 8;
+
+  private record Read(Event event, Resource resource) {}
+
+  Optional<Verdict> findDoubt() throws IOException {
+    List<Read> reads = listExclusiveReads();
+    for (Read later : reads) {
+      List<Read> earlierReads =
+          reads.stream()
+              .filter(
+                  earlier ->
+                      getTraceId(earlier.event) != getTraceId(later.event)
+                          && Events.BY_START.compare(earlier.event, later.event) < 0)
+              .toList();
+      if (earlierReads.isEmpty()) {
+        continue;
+      }
+      Optional<Event> source =
+          fetchWrites(later.resource, earlierReads.get(0), later).stream().max(Events.BY_START);
+      for (Read earlier : source.isPresent() ? earlierReads : List.<Read>of()) {
+        if (fetchWrites(earlier.resource, earlier, later).stream()
+            .anyMatch(write -> precedesOrAccompanies(write, source.get()))) {
+          return Optional.of(
+              new Verdict.Inconclusive(
+                  "A replay reproduced a harm, but from a state that production did not have: "
+                      + earlier.resource.key()
+                      + " lost the value that one request read before "
+                      + later.resource.key()
+                      + " got the value that the other read",
+                  "wait for a later occurrence"));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The writes of one request may be one transaction, whatever their order. */
+  private static boolean precedesOrAccompanies(Event write, Event other) {
+    return getTraceId(write) == getTraceId(other) || Events.BY_START.compare(write, other) < 0;
+  }
+
+  /** Returns each actor's first reads of the keys that no other actor accesses, earliest first. */
+  private List<Read> listExclusiveReads() {
+    List<Read> reads = new ArrayList<>();
+    for (Trace actor : actors) {
+      Map<Resource, Read> firstReads = new LinkedHashMap<>();
+      for (Event event : actor.events().stream().sorted(Events.BY_START).toList()) {
+        for (Access access : event.accesses()) {
+          if (access.type().isRead() && !isAccessedByOthers(actor, access.resource())) {
+            firstReads.putIfAbsent(access.resource(), new Read(event, access.resource()));
+          }
+        }
+      }
+      firstReads.values().stream().limit(MAX_KEY_COUNT).forEach(reads::add);
+    }
+    reads.sort(Comparator.comparing(Read::event, Events.BY_START));
+    return reads;
+  }
+
+  private boolean isAccessedByOthers(Trace actor, Resource resource) {
+    return actors.stream()
+        .filter(other -> other.traceId() != actor.traceId())
+        .flatMap(other -> other.events().stream())
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(access -> access.resource().overlaps(resource));
+  }
+
+  /**
+   * Returns third requests' writes to {@code resource} between the two reads. A write that waited
+   * for a lock may have started before {@code earlier}.
+   */
+  private List<Event> fetchWrites(Resource resource, Read earlier, Read later) throws IOException {
+    return operations
+        .findOperations(OperationQuery.ofWrites(resource), later.event.position().endMicros())
+        .stream()
+        .filter(write -> actors.stream().noneMatch(actor -> actor.traceId() == getTraceId(write)))
+        .filter(write -> write.position().endMicros() > earlier.event.position().startMicros())
+        .filter(
+            write ->
+                write.accesses().stream()
+                    .anyMatch(
+                        access -> access.type().isWrite() && access.resource().overlaps(resource)))
+        .toList();
+  }
+
+  private static long getTraceId(Event event) {
+    return event.position().traceId();
+  }
+}
