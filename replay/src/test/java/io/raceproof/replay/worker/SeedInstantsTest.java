@@ -32,7 +32,8 @@ class SeedInstantsTest {
     OperationSource log =
         (query, nearMicros) ->
             writes.stream()
-                .filter(write -> query.matches(write) && write.position().startMicros() < nearMicros)
+                .filter(
+                    write -> query.matches(write) && write.position().startMicros() < nearMicros)
                 .toList();
     SeedInstants instants =
         new SeedInstants(

@@ -380,8 +380,8 @@ final class UnknownReadFinder {
   }
 
   /**
-   * Whether no actor sent {@code query} in production, and it selects nothing but unknown {@code cells}.
-   * The code then asks for just those values, so it compares those that it does not store.
+   * Whether no actor sent {@code query} in production, and it selects nothing but unknown {@code
+   * cells}. The code then asks for just those values, so it compares those that it does not store.
    */
   private boolean readsOnlyUnknownValues(
       BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
