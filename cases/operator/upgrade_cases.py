@@ -1,40 +1,16 @@
-#!/usr/bin/env python3
-"""Runs cases of upgrades and sandbox access. Exits with 1 if a bug shows, 0 if the behavior is right, and 2 if the harness fails."""
-import argparse
-import base64
+"""Cases of upgrades and of a sandbox's access to files."""
 import http.server
 import json
 import os
-import pathlib
 import re
 import shutil
 import signal
 import subprocess
-import sys
 import time
-import traceback
 import zlib
 
-sys.dont_write_bytecode = True
-from harness import LOOPBACK, Cluster, decode_bundle, require, start_thread, wait_until  # noqa: E402
-
-CASES = {}
-
-
-def register_case(function):
-    CASES[function.__name__.removeprefix("run_").replace("_", "-")] = function
-    return function
-
-
-def store_candidates(cluster, blob_count):
-    """Stores about `blob_count` candidates of a service without a catalog entry, as a fleet does during its adoption."""
-    cluster.start_instance("u0", service="stock")
-    cluster.send_conflicts("u0", 20)
-    require(wait_until(lambda: len(cluster.list_blobs("c1")) >= blob_count, 150), f"c1 stored fewer than {blob_count} blobs")
-
-
-def copy_tree(source, target):
-    subprocess.run(["cp", "-a", source, target], check=True)
+from common import register_case
+from harness import LOOPBACK, decode_bundle, require, start_thread, wait_until
 
 
 def restart_node(cluster, name, product=None, timeout_seconds=130):
@@ -344,41 +320,3 @@ def run_status_after_election(cluster, control):
     cluster.stop_node(next(name for name in cluster.controllers if (name == leader) != control))
     if status := wait_until(lambda: "no_events" in json.dumps(status := cluster.get_json("/api/v1/status")) and status, 12, 0.1):
         cluster.add_violation(f"status reports {status['alerts']}")
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="?", help="CASE[,CASE...] or all")
-    parser.add_argument("--product", type=pathlib.Path, default=pathlib.Path.cwd(), help="a built checkout or an unpacked release")
-    parser.add_argument("--old-product", type=pathlib.Path, help="a built checkout of release 79ac6e69")
-    parser.add_argument("--base-port", type=int, default=17600, help="the first of 50 ports")
-    parser.add_argument("--control", action="store_true", help="leave the trigger out")
-    parser.add_argument("--keep", action="store_true", help="keep the data directories and logs")
-    parser.add_argument("--list", action="store_true")
-    arguments = parser.parse_args()
-    if arguments.list or not arguments.cases:
-        for name, case in CASES.items():
-            print(f"{name:26} {case.__doc__}")
-        return 0
-    signal.signal(signal.SIGTERM, lambda *unused: sys.exit(2))
-    results = {}
-    for name in CASES if arguments.cases == "all" else arguments.cases.split(","):
-        cluster = None
-        try:
-            cluster = Cluster(arguments.product.resolve(), arguments.base_port, arguments.old_product and arguments.old_product.resolve())
-            cluster.log(f"{name} in {cluster.directory}")
-            CASES[name](cluster, arguments.control)
-            results[name] = (1, "BUG: " + cluster.violations[0]) if cluster.violations else (0, "OK")
-        except Exception as error:
-            traceback.print_exc()
-            results[name] = (2, f"HARNESS ERROR: {error}")
-        finally:
-            if cluster:
-                cluster.close(arguments.keep)
-    summary = "; ".join(f"{name}{' (control)' * arguments.control}: {text}" for name, (status, text) in results.items())
-    print(f"{summary} [load average {os.getloadavg()[0]:.0f}]")
-    return max(status for status, text in results.values())
-
-
-if __name__ == "__main__":
-    sys.exit(main())

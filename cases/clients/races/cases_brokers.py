@@ -1,1 +1,0 @@
-../../connectors/cases_brokers.py

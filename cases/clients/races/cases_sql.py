@@ -1,1 +1,0 @@
-../../connectors/cases_sql.py

@@ -1,1 +1,0 @@
-../../../../connectors/src/shop/Request.java
