@@ -29,6 +29,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             JdbcCases.ALL,
             SqlSessionCases.ALL,
             SqlLimitCases.ALL,
+            SqlAccountCases.ALL,
             ObjectCases.ALL,
             ContentCases.ALL)
         .flatMap(List::stream)

@@ -198,13 +198,13 @@ final class SqlLimitCases {
         environment.getJdbcUrl(scheme).replaceFirst("/[^/?]*\\?", "/" + database + "?") + options);
   }
 
-  private static void executeSql(Connection connection, String sql) throws SQLException {
+  static void executeSql(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
   }
 
-  private static int queryNumber(Connection connection, String sql) throws SQLException {
+  static int queryNumber(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       return rows.next() ? rows.getInt(1) : -1;

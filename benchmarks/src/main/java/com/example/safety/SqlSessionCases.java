@@ -4,9 +4,7 @@ import static com.example.safety.JdbcCases.createCase;
 
 import java.io.ByteArrayInputStream;
 import java.io.StringReader;
-import java.net.URI;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,7 +25,6 @@ final class SqlSessionCases {
       List.of(
           createCase("mariadb-diagnostics", 1, "mariadb", SqlSessionCases::readDiagnostics),
           createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
-          new Case("mariadb-password-rotation", 1, SqlSessionCases::rotatePassword),
           new Case("sql-idle-threads", 1, SqlSessionCases::readOnManyThreads),
           createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
           createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
@@ -48,31 +45,6 @@ final class SqlSessionCases {
               connection, "SELECT CONCAT_WS(' ', ROW_COUNT(), LAST_INSERT_ID(), @@warning_count)");
       queryText(connection, "SELECT SQL_CALC_FOUND_ROWS id FROM " + table + " LIMIT 1");
       return inserted + " " + queryText(connection, "SELECT FOUND_ROWS()");
-    }
-  }
-
-  /** The server blocks the account after three failed logins in a row. */
-  private static Object rotatePassword(Environment environment, int size) throws Exception {
-    String user = "rotating_" + ProcessHandle.current().pid();
-    String url;
-    try (Connection connection = environment.connectDatabase("mariadb");
-        Statement administration = connection.createStatement()) {
-      String address = URI.create(connection.getMetaData().getURL().substring(5)).getAuthority();
-      url = "jdbc:mariadb://" + address + "/" + user + "?sslMode=disable";
-      administration.execute("SET GLOBAL max_password_errors = 3");
-      administration.execute("CREATE OR REPLACE DATABASE " + user);
-      administration.execute("CREATE OR REPLACE USER " + user + " IDENTIFIED BY 'first'");
-      administration.execute("GRANT ALL ON " + user + ".* TO " + user);
-      try (Connection pooled = DriverManager.getConnection(url, user, "first");
-          Statement statement = pooled.createStatement()) {
-        administration.execute("ALTER USER " + user + " IDENTIFIED BY 'second'");
-        statement.execute("CREATE TABLE counts (id INT)");
-        statement.execute("INSERT INTO counts VALUES (1)");
-        Thread.sleep(2000);
-      }
-    }
-    try (Connection renewed = DriverManager.getConnection(url, user, "second")) {
-      return queryText(renewed, "SELECT COUNT(*) FROM counts");
     }
   }
 

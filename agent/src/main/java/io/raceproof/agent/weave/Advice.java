@@ -51,6 +51,19 @@ public final class Advice {
   }
 
   /**
+   * Runs when a method that returns an object throws, after any {@link After} advice. One parameter
+   * must be {@link Thrown}. The method returns the advice's result instead, unless that is null.
+   */
+  @Target(ElementType.METHOD)
+  public @interface Recover {
+    String[] type();
+
+    String[] method();
+
+    boolean optional() default false;
+  }
+
+  /**
    * Runs before each call in the method's body to the instance method {@code call}, which has no
    * parameters. The advice takes that call's receiver as {@link This} and returns the one to use.
    */

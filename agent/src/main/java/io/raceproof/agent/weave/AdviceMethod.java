@@ -21,7 +21,8 @@ final class AdviceMethod {
     SKIP_BODY,
     INSTEAD,
     AT_CALL,
-    AFTER
+    AFTER,
+    RECOVER
   }
 
   enum Source {
@@ -64,6 +65,8 @@ final class AdviceMethod {
       role = Role.AT_CALL;
     } else if (getSimpleName(annotation).equals("After")) {
       role = Role.AFTER;
+    } else if (getSimpleName(annotation).equals("Recover")) {
+      role = Role.RECOVER;
     } else if (getSimpleName(annotation).equals("Instead")) {
       role = Role.INSTEAD;
     } else if (replacedArgument >= 0) {

@@ -51,7 +51,7 @@ final class MethodWeaver {
 
   void weaveAdvice(List<AdviceMethod> adviceMethods) {
     for (AdviceMethod advice : adviceMethods) {
-      if (advice.role == Role.AFTER) {
+      if (advice.role == Role.AFTER || advice.role == Role.RECOVER) {
         afterAdvice.add(advice);
       } else if (advice.role == Role.AT_CALL) {
         replaceReceivers(advice);
@@ -165,6 +165,9 @@ final class MethodWeaver {
   private void generateReturn() {
     boolean hasResult = returnType.getSort() != Type.VOID;
     for (AdviceMethod advice : afterAdvice) {
+      if (advice.role == Role.RECOVER) {
+        continue;
+      }
       if (hasResult) {
         fragment.visitVarInsn(returnType.getOpcode(Opcodes.ISTORE), nextSlot);
       }
@@ -182,12 +185,42 @@ final class MethodWeaver {
     generateFrame(getReceiverLocals(), "java/lang/Throwable");
     fragment.visitVarInsn(Opcodes.ASTORE, nextSlot);
     for (AdviceMethod advice : afterAdvice) {
-      if (advice.binds(Source.THROWN)) {
-        invokeAdvice(advice, true); // ATHROW discards any result.
+      if (advice.role == Role.AFTER && advice.binds(Source.THROWN)) {
+        invokeAdvice(advice, true);
+        discardResult(advice.getReturnType());
+      }
+    }
+    for (AdviceMethod advice : afterAdvice) {
+      if (advice.role == Role.RECOVER) {
+        generateRecovery(advice);
       }
     }
     loadLocal(AdviceMethod.OBJECT, nextSlot);
     code.throwException();
+  }
+
+  private void discardResult(Type type) {
+    if (type.getSize() > 0) {
+      fragment.visitInsn(type.getSize() == 2 ? Opcodes.POP2 : Opcodes.POP);
+    }
+  }
+
+  /** The operand stack must be empty, and the exception in the local at {@code nextSlot}. */
+  private void generateRecovery(AdviceMethod advice) {
+    Label rethrow = new Label();
+    invokeAdvice(advice, true);
+    code.dup();
+    code.ifNull(rethrow);
+    code.checkCast(returnType);
+    code.returnValue();
+    code.mark(rethrow);
+    if (owner.hasFrames) {
+      List<Object> locals = extendLocals(getReceiverLocals());
+      locals.add("java/lang/Throwable");
+      fragment.visitFrame(
+          Opcodes.F_NEW, locals.size(), locals.toArray(), 1, new Object[] {"java/lang/Object"});
+    }
+    code.pop();
   }
 
   /** The result or exception, if any, is in the local at {@code nextSlot}. */

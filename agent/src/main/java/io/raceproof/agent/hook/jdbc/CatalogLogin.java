@@ -5,8 +5,8 @@ import java.sql.Driver;
 import java.sql.SQLException;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * account after failed logins, so refused credentials are not sent again until the service itself
  * has logged in with them. Thread-safe.
  */
-final class CatalogLogin implements Callable<Connection> {
+final class CatalogLogin {
   /** The class of SQLSTATEs for an invalid authorization. */
   private static final String AUTHORIZATION_STATE = "28";
 
@@ -46,26 +46,24 @@ final class CatalogLogin implements Callable<Connection> {
     REFUSED_HASHES.remove(hash);
   }
 
-  @Override
-  public Connection call() throws SQLException {
+  Connection openConnection() throws SQLException {
     if (REFUSED_HASHES.contains(hash)) {
       throw new SQLException("the server has refused these credentials", "28000");
     }
     try {
       return driver.connect(url, (Properties) properties.clone());
     } catch (SQLException failure) {
-      if (isRefusal(failure)) {
+      if (hasCause(failure, error -> String.valueOf(error.getSQLState()).startsWith(AUTHORIZATION_STATE))) {
         REFUSED_HASHES.add(hash);
       }
       throw failure;
     }
   }
 
-  private static boolean isRefusal(SQLException failure) {
+  static boolean hasCause(Throwable failure, Predicate<SQLException> condition) {
     Throwable cause = failure;
     for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
-      if (cause instanceof SQLException error
-          && String.valueOf(error.getSQLState()).startsWith(AUTHORIZATION_STATE)) {
+      if (cause instanceof SQLException error && condition.test(error)) {
         return true;
       }
       cause = cause.getCause();

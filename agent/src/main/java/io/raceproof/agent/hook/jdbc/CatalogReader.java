@@ -5,11 +5,11 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogReader {
   private static final long CONNECTION_INTERVAL_MILLIS = 1000;
-  private static final int NETWORK_TIMEOUT_MILLIS = 60_000;
 
   private final SqlIdentity identity;
 
@@ -27,7 +26,8 @@ final class CatalogReader {
   private final Runnable batchTask = this::readBatch;
 
   private final Set<ConstraintMonitor> pendingMonitors = new LinkedHashSet<>();
-  private volatile Callable<Connection> connector;
+  private final Set<ConstraintMonitor> deferredMonitors = new LinkedHashSet<>();
+  private volatile CatalogConnector connector;
   private @Nullable Read pendingRead;
 
   /**
@@ -38,7 +38,7 @@ final class CatalogReader {
   /** A scheduled read. {@code startMillis} is a value of {@link #readClockMillis}. */
   record Read(long startMillis, CompletableFuture<@Nullable Void> completion) {}
 
-  CatalogReader(SqlIdentity identity, Callable<Connection> connector) {
+  CatalogReader(SqlIdentity identity, CatalogConnector connector) {
     this.identity = identity;
     this.connector = connector;
   }
@@ -47,8 +47,11 @@ final class CatalogReader {
     return System.nanoTime() / 1_000_000;
   }
 
-  void setConnector(Callable<Connection> connector) {
+  /** The service has just logged in, which may permit a login that was deferred. */
+  synchronized void setConnector(CatalogConnector connector) {
     this.connector = connector;
+    deferredMonitors.forEach(this::scheduleRead);
+    deferredMonitors.clear();
   }
 
   /** Returns a read of {@code monitor}'s schema that starts after this call. */
@@ -73,19 +76,35 @@ final class CatalogReader {
       monitors = new ArrayDeque<>(pendingMonitors);
       pendingMonitors.clear();
     }
-    try (Activation ignored = Tracer.suppress();
-        Connection connection = connector.call()) {
-      connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
-      SqlEndpoint.of(identity).refreshTarget(connection);
-      while (!monitors.isEmpty()) {
-        monitors.remove().readConstraints(connection);
-      }
+    try (Activation ignored = Tracer.suppress()) {
+      readSchemas(connector, monitors);
     } catch (Exception | Error failure) {
+      if (failure instanceof CatalogConnector.LoginDeferredException) {
+        synchronized (this) {
+          deferredMonitors.addAll(monitors);
+        }
+      }
       monitors.forEach(monitor -> monitor.noteFailure(failure));
     } finally {
       if (read != null) {
         read.completion.complete(null);
       }
+    }
+  }
+
+  /** Removes each of {@code monitors} that it has served. */
+  private void readSchemas(CatalogConnector source, Queue<ConstraintMonitor> monitors)
+      throws SQLException {
+    Connection connection = source.acquireConnection();
+    try {
+      if (!source.isConnectionOutdated()) {
+        SqlEndpoint.of(identity).refreshTarget(connection);
+      }
+      while (!monitors.isEmpty()) {
+        monitors.remove().readConstraints(connection);
+      }
+    } finally {
+      source.releaseConnection(connection);
     }
   }
 }

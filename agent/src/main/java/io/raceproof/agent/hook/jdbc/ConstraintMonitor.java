@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -64,13 +63,13 @@ final class ConstraintMonitor {
 
   /** Returns the schema's monitor. One that this call starts connects through {@code connector}. */
   static ConstraintMonitor getMonitor(
-      SqlIdentity identity, String schemaName, Callable<Connection> connector) {
+      SqlIdentity identity, String schemaName, CatalogConnector connector) {
     ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
     return monitor != null ? monitor : startMonitor(identity, schemaName, connector);
   }
 
   private static synchronized ConstraintMonitor startMonitor(
-      SqlIdentity identity, String schemaName, Callable<Connection> connector) {
+      SqlIdentity identity, String schemaName, CatalogConnector connector) {
     return MONITORS.computeIfAbsent(
         new Schema(identity, schemaName),
         schema -> {
@@ -84,7 +83,7 @@ final class ConstraintMonitor {
   }
 
   /** Gives the database's monitors its newest credentials, because passwords rotate. */
-  static void updateConnector(SqlIdentity identity, Callable<Connection> connector) {
+  static void updateConnector(SqlIdentity identity, CatalogConnector connector) {
     findReader(identity).ifPresent(reader -> reader.setConnector(connector));
   }
 

@@ -16,7 +16,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,14 +80,40 @@ final class DriverAdvice {
       SqlCommand.countUnwatched("connection with an unsupported URL form");
       return;
     }
-    Callable<Connection> connector =
-        AgentRuntime.getBackend().isReplay() ? null : new CatalogLogin(driver, text, properties);
+    CatalogAccount account =
+        AgentRuntime.getBackend().isReplay() ? null : CatalogAccount.getAccount(url, text, properties);
     Session session =
         LoginTimeout.createSession(
             connection,
-            connector == null ? 0 : LoginTimeout.findMillis(url, properties),
-            () -> new Session(connection, url, connector));
+            account == null ? 0 : LoginTimeout.findMillis(url, properties),
+            () -> {
+              if (account != null) {
+                account.noteServiceLogin(new CatalogLogin(driver, text, properties), connection);
+              }
+              return new Session(connection, url, account);
+            });
     InterceptionAdvice.addHandler(connection, new ConnectionHandler(session));
+  }
+
+  @Advice.Recover(
+      type = {POSTGRESQL, MARIADB, MARIADB_4, MYSQL, MYSQL_5},
+      method = CONNECT,
+      optional = true)
+  static @Nullable Connection repeatRefusedLogin(
+      @Advice.This Driver driver,
+      @Advice.Argument(0) String text,
+      @Advice.Argument(1) @Nullable Properties properties,
+      @Advice.Thrown Throwable failure) {
+    JdbcUrl url = JdbcUrl.parseUrl(text);
+    if (url == null
+        || CatalogThread.isCurrent()
+        || AgentRuntime.getBackend().isReplay()
+        || !LoginRetry.isSlotRefusal(failure)) {
+      return null;
+    }
+    return CatalogAccount.getAccount(url, text, properties)
+        .getRetry()
+        .repeatLogin(() -> driver.connect(text, properties), LoginTimeout.findMillis(url, properties));
   }
 
   @Advice.After(

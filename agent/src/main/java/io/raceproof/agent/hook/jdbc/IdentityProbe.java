@@ -155,8 +155,12 @@ final class IdentityProbe {
     return getVariable(name).equals("ON");
   }
 
-  /** Returns each row's cells by lower-case label. */
   private List<Map<String, String>> listRows(String query) throws SQLException {
+    return listRows(connection, query);
+  }
+
+  /** Returns each row's cells by lower-case label. */
+  static List<Map<String, String>> listRows(Connection connection, String query) throws SQLException {
     List<Map<String, String>> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {

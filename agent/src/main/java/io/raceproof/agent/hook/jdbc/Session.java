@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class Session {
   private static final Pattern USE = Pattern.compile("(?i)use `?([^` ]+)`?");
 
   private final WeakReference<Connection> connectionReference;
-  private final @Nullable Callable<Connection> connector;
+  private final @Nullable CatalogConnector connector;
   private boolean schemaChanged;
   private final SqlEndpoint endpoint;
 
@@ -56,7 +55,7 @@ final class Session {
   /**
    * {@code connector} opens another connection like this one; null if constraints are not recorded.
    */
-  Session(Connection connection, JdbcUrl url, @Nullable Callable<Connection> connector)
+  Session(Connection connection, JdbcUrl url, @Nullable CatalogConnector connector)
       throws SQLException, UnknownHostException {
     Templates.preloadParser();
     connectionReference = new WeakReference<>(connection);

@@ -1,0 +1,94 @@
+package io.raceproof.agent.hook.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * What one more login costs the account of a connection.
+ *
+ * @param freeSlotCount the further connections that the server would accept
+ * @param countsLogins whether failed logins lock the account, or logins have an hourly quota
+ * @param hasSpareSlots whether each process can keep a connection: the account has no limit of its
+ *     own, and the server is at most half full
+ */
+record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareSlots) {
+  static final AccountLimits NONE = new AccountLimits(Long.MAX_VALUE, false, true);
+
+  private static final String POSTGRESQL_QUERY =
+      """
+      SELECT pg_backend_pid() AS pid, least(
+        current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(*),
+        nullif(rolconnlimit, -1) - count(*) FILTER (WHERE usesysid = r.oid),
+        nullif(datconnlimit, -1) - count(*) FILTER (WHERE datid = d.oid)) AS free
+      FROM pg_catalog.pg_roles r, pg_catalog.pg_database d, pg_catalog.pg_stat_activity
+      WHERE rolname = session_user AND d.datname = current_database() AND datid IS NOT NULL AND usesysid IS NOT NULL
+      GROUP BY rolconnlimit, datconnlimit
+      """;
+  private static final String VARIABLES_QUERY =
+      "SHOW VARIABLES WHERE Variable_name IN ('max_connections', 'max_user_connections', 'max_password_errors')";
+  private static final String STATUS_QUERY = "SHOW GLOBAL STATUS LIKE 'Threads_connected'";
+  private static final String ACCOUNT_CONNECTIONS_QUERY =
+      "SELECT count(*) AS total FROM information_schema.processlist WHERE user = substring_index(user(), '@', 1)";
+  private static final Pattern LOGIN_COUNTER =
+      Pattern.compile("(FAILED_LOGIN_ATTEMPTS|MAX_CONNECTIONS_PER_HOUR) [1-9]");
+
+  /** MariaDB's default of {@code max_password_errors}. */
+  private static final long UNLIMITED_ERROR_COUNT = 0xFFFF_FFFFL;
+
+  /** Returns {@link #NONE} for a compatible server that lacks these views or variables. */
+  static AccountLimits probeLimits(Connection connection, JdbcUrl url) {
+    try {
+      return url.product().equals("postgresql")
+          ? probePostgresql(connection)
+          : probeMysql(connection);
+    } catch (SQLException | ReflectiveOperationException | RuntimeException unsupported) {
+      return NONE;
+    }
+  }
+
+  private static AccountLimits probePostgresql(Connection connection)
+      throws SQLException, ReflectiveOperationException {
+    Map<String, String> row = IdentityProbe.listRows(connection, POSTGRESQL_QUERY).get(0);
+    // A pooler announces a process id of its own, and shares the server's slots among its clients.
+    Object announcedId = connection.getClass().getMethod("getBackendPID").invoke(connection);
+    return String.valueOf(announcedId).equals(row.get("pid"))
+        ? new AccountLimits(Long.parseLong(row.get("free")), false, false)
+        : NONE;
+  }
+
+  private static AccountLimits probeMysql(Connection connection) throws SQLException {
+    boolean hasLoginCounter = hasLoginCounter(connection);
+    Map<String, Long> values = new HashMap<>();
+    for (String query : new String[] {VARIABLES_QUERY, STATUS_QUERY}) {
+      IdentityProbe.listRows(connection, query)
+          .forEach(row -> values.put(row.get("variable_name"), Long.valueOf(row.get("value"))));
+    }
+    long serverLimit = values.getOrDefault("max_connections", Long.MAX_VALUE);
+    long accountLimit = values.getOrDefault("max_user_connections", 0L);
+    long freeCount = serverLimit - values.getOrDefault("Threads_connected", 0L);
+    if (accountLimit > 0) {
+      String usedCount =
+          IdentityProbe.listRows(connection, ACCOUNT_CONNECTIONS_QUERY).get(0).get("total");
+      freeCount = Math.min(freeCount, accountLimit - Long.parseLong(usedCount));
+    }
+    return new AccountLimits(
+        freeCount,
+        hasLoginCounter
+            || values.getOrDefault("max_password_errors", UNLIMITED_ERROR_COUNT)
+                < UNLIMITED_ERROR_COUNT,
+        accountLimit <= 0 && freeCount >= serverLimit / 2);
+  }
+
+  private static boolean hasLoginCounter(Connection connection) {
+    try {
+      return LOGIN_COUNTER
+          .matcher(IdentityProbe.listRows(connection, "SHOW CREATE USER CURRENT_USER()").toString())
+          .find();
+    } catch (SQLException unsupported) {
+      return false;
+    }
+  }
+}

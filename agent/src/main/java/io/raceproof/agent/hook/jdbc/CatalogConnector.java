@@ -1,0 +1,30 @@
+package io.raceproof.agent.hook.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** The source of a {@link CatalogReader}'s connections. Only the catalog thread calls it. */
+interface CatalogConnector {
+  /**
+   * @throws LoginDeferredException if a login could harm the service now
+   */
+  Connection acquireConnection() throws SQLException;
+
+  default void releaseConnection(Connection connection) throws SQLException {
+    connection.close();
+  }
+
+  /** Whether the acquired connection predates one of the service's, and perhaps a failover. */
+  default boolean isConnectionOutdated() {
+    return false;
+  }
+
+  /** The agent has left the account to the service. Its next login may end that. */
+  final class LoginDeferredException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    LoginDeferredException(String reason) {
+      super(reason);
+    }
+  }
+}

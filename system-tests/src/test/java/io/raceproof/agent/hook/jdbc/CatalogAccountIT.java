@@ -1,0 +1,77 @@
+package io.raceproof.agent.hook.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raceproof.agent.hook.jdbc.CatalogConnector.LoginDeferredException;
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.system.LocalServers;
+import io.raceproof.system.sql.SqlFixture;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogAccountIT {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "postgresql, CREATE ROLE shop LOGIN CONNECTION LIMIT",
+    "mariadb, GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_USER_CONNECTIONS"
+  })
+  void readerLeavesTheLastSlotFree(String product, String createUser) throws Exception {
+    try (StoreSet stores = SqlFixture.createStores(directory)) {
+      String url = LocalServers.startDatabase(stores, product);
+      administer(url, createUser + " 3");
+      try (Connection first = DriverManager.getConnection(url, "shop", "first");
+          Connection second = DriverManager.getConnection(url, "shop", "first")) {
+        assertThat(AccountLimits.probeLimits(first, JdbcUrl.parseUrl(url)).freeSlotCount()).isOne();
+        assertThatThrownBy(noteLogin(url, second)::acquireConnection)
+            .isInstanceOf(LoginDeferredException.class);
+      }
+    }
+  }
+
+  @Test
+  void readerNeedsNoLoginAfterARotationIfFailedLoginsLockTheAccount() throws Exception {
+    try (StoreSet stores = SqlFixture.createStores(directory)) {
+      String url = LocalServers.startDatabase(stores, "mariadb");
+      administer(url, "SET GLOBAL max_password_errors = 1");
+      administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first'");
+      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
+        CatalogAccount account = noteLogin(url, pooled);
+        account.releaseConnection(account.acquireConnection());
+        administer(url, "ALTER USER shop IDENTIFIED BY 'second'");
+
+        try (Connection catalog = account.acquireConnection()) {
+          assertThat(catalog.isValid(60)).isTrue();
+        }
+      }
+    }
+  }
+
+  private static CatalogAccount noteLogin(String url, Connection connection) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("user", "shop");
+    properties.setProperty("password", "first");
+    CatalogAccount account = CatalogAccount.getAccount(JdbcUrl.parseUrl(url), url, properties);
+    account.noteServiceLogin(
+        new CatalogLogin(DriverManager.getDriver(url), url, properties), connection);
+    return account;
+  }
+
+  private static void administer(String url, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "");
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}
