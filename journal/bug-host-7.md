@@ -4,8 +4,9 @@
 - **Shown by** MariaDB with `max_password_errors=5`. Four seconds after a rotation and one write, the new password was blocked too.
 - **Cause.** The reader retried the cached password after 0, 50, 125 ms and so on.
 - **Fix.** `CatalogLogin` remembers refused credentials for all readers of the process, until the service itself logs in with them.
-- **Rejected.** Keeping the reader's connection open, which survives a rotation but takes one of the user's connection slots for good.
-- **Cost.** The constraints are unknown, and findings `inconclusive`, from a rotation until the service's next new connection.
-- **Still open.** Each process still makes one failed login. As many processes as the server allows failures, with no successful login in between, can lock the
-  account.
-- **Test.** The case `mariadb-password-rotation` of the differential suite.
+  That still left one failed login for each process, and three processes locked an account with `max_password_errors=3`. So `AccountLimits` asks the server
+  whether it counts logins. If so, `CatalogAccount` logs in only within 5 s of the service, and keeps that connection, which survives a rotation.
+- **Rejected.** Keeping a connection on every server, which takes one of the user's slots for good.
+- **Cost.** The constraints are unknown, and findings `inconclusive`, from a rotation until the service's next new connection. A server that counts logins gets one lasting connection for each process and URL.
+- **Limit.** A lockout outside the server, as in LDAP, cannot be detected. MySQL's `FAILED_LOGIN_ATTEMPTS` is matched in `SHOW CREATE USER`, but was not run against a MySQL server.
+- **Test.** The case `mariadb-password-rotation` of the differential suite, and `CatalogAccountIT`.

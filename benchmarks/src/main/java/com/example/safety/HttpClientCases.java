@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import okhttp3.FormBody;
+import okhttp3.MultipartBody;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
+import okhttp3.Response;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 
@@ -81,8 +83,10 @@ final class HttpClientCases {
         new OkHttpClient.Builder()
             .addNetworkInterceptor(
                 chain -> {
-                  observed.add(chain.request().body() instanceof FormBody);
-                  return chain.proceed(chain.request());
+                  Response response = chain.proceed(chain.request());
+                  observed.add(Objects.requireNonNull(chain.request().body()).getClass());
+                  observed.add(Objects.requireNonNull(response.request().body()).getClass());
+                  return response;
                 })
             .build();
     Request request =
@@ -90,9 +94,15 @@ final class HttpClientCases {
             .url(environment.getUri("/download").toURL())
             .post(new FormBody.Builder().add("sku", "1").build())
             .build();
+    MultipartBody parts = new MultipartBody.Builder().addFormDataPart("sku", "1").build();
+    client.newCall(request.newBuilder().post(parts).build()).execute().close();
     try (var body = Objects.requireNonNull(client.newCall(request).execute().body())) {
       return List.of(
-          observed, client.interceptors(), body.getClass(), describeStream(body.byteStream()));
+          observed,
+          client.interceptors(),
+          client.networkInterceptors().size(),
+          body.getClass(),
+          describeStream(body.byteStream()));
     }
   }
 

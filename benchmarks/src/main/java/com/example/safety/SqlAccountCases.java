@@ -19,8 +19,14 @@ final class SqlAccountCases {
   static final List<Case> ALL =
       List.of(
           new Case("mariadb-password-rotation", 1, SqlAccountCases::rotatePassword),
-          new Case("sql-connection-limit", 1, (environment, size) -> fillPool(environment, "postgresql")),
-          new Case("mariadb-connection-limit", 1, (environment, size) -> fillPool(environment, "mariadb")));
+          new Case(
+              "sql-connection-limit",
+              1,
+              (environment, size) -> fillPool(environment, "postgresql")),
+          new Case(
+              "mariadb-connection-limit",
+              1,
+              (environment, size) -> fillPool(environment, "mariadb")));
 
   private SqlAccountCases() {}
 
@@ -50,12 +56,16 @@ final class SqlAccountCases {
     } finally {
       closeAll(pooled);
     }
-    try (Connection renewed = DriverManager.getConnection(address + user + 0 + OPTIONS, user, "second")) {
+    try (Connection renewed =
+        DriverManager.getConnection(address + user + 0 + OPTIONS, user, "second")) {
       return queryNumber(renewed, "SELECT COUNT(*) FROM counts");
     }
   }
 
-  /** A pool as large as the account's limit fills while the catalog is read, and one login exceeds it. */
+  /**
+   * A pool as large as the account's limit fills while the catalog is read, and one login exceeds
+   * it.
+   */
   private static Object fillPool(Environment environment, String scheme) throws Exception {
     String user = "limited_" + ProcessHandle.current().pid();
     List<Connection> pooled = new ArrayList<>();
@@ -64,14 +74,17 @@ final class SqlAccountCases {
         executeSql(administration, "CREATE ROLE " + user + " LOGIN CONNECTION LIMIT " + POOL_SIZE);
         executeSql(administration, "CREATE DATABASE " + user + " TEMPLATE template0 OWNER " + user);
       } else {
-        executeSql(administration, "CREATE USER " + user + " WITH MAX_USER_CONNECTIONS " + POOL_SIZE);
+        executeSql(
+            administration, "CREATE USER " + user + " WITH MAX_USER_CONNECTIONS " + POOL_SIZE);
         executeSql(administration, "CREATE DATABASE " + user);
         executeSql(administration, "GRANT ALL ON " + user + ".* TO " + user);
       }
     }
     try {
       while (true) {
-        pooled.add(DriverManager.getConnection(getAddress(environment, scheme) + user + OPTIONS, user, ""));
+        pooled.add(
+            DriverManager.getConnection(
+                getAddress(environment, scheme) + user + OPTIONS, user, ""));
       }
     } catch (SQLException refusal) {
       return pooled.size() + " connections, then " + refusal.getSQLState();

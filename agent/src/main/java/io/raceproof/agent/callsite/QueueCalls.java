@@ -175,7 +175,7 @@ public final class QueueCalls {
 
   static void beginPoll(Queue<?> queue) {
     beginWait(queue);
-    if (isConcurrent(queue)) {
+    if (isConcurrent(queue) && !(queue instanceof BlockingQueue)) {
       PolledQueues.getCurrent().addQueue(queue);
     }
   }

@@ -20,6 +20,9 @@ public final class Activation implements AutoCloseable {
   /** Whether {@link #iteration} handles an element that was drained from a queue. */
   boolean iterationDrained;
 
+  /** Whether woven methods maintain {@link #invocation}. */
+  boolean tracksInvocations = true;
+
   boolean forksSuppressed;
   int sleepCount;
   long sleptNanos;

@@ -5,29 +5,37 @@ import org.jspecify.annotations.Nullable;
 
 /** One running invocation of a woven application method. Confined to its thread. */
 public final class Invocation extends CallPath {
-  private final Activation activation;
+  /** Shared by all threads; nothing reads its state. */
+  private static final Invocation UNTRACKED = new Invocation(null, null, ROOT_METHOD_ID);
+
+  private final @Nullable Activation activation;
   private final @Nullable Invocation caller;
 
-  private Invocation(Activation activation, long methodId) {
-    super(activation.invocation, methodId);
+  private Invocation(@Nullable Activation activation, @Nullable Invocation caller, long methodId) {
+    super(caller, methodId);
     this.activation = activation;
-    caller = activation.invocation;
+    this.caller = caller;
   }
 
   public static Invocation enterMethod(long methodId) {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
+    if (!top.tracksInvocations) {
+      return UNTRACKED;
+    }
     if (top.invocation == null) {
       // The root notes the outermost method's return, after which its proxy may commit.
-      top.invocation = new Invocation(top, ROOT_METHOD_ID);
+      top.invocation = new Invocation(top, null, ROOT_METHOD_ID);
     }
-    Invocation invocation = new Invocation(top, methodId);
+    Invocation invocation = new Invocation(top, top.invocation, methodId);
     top.invocation = invocation;
     return invocation;
   }
 
   /** Runs when the method returns or throws. Idempotent. */
   public void exitMethod() {
-    activation.invocation = caller;
+    if (activation != null) {
+      activation.invocation = caller;
+    }
     if (caller != null) {
       caller.endCall(this);
     }

@@ -15,7 +15,7 @@ public final class Loops {
 
   /** Returns whether the sleep is part of a trace, as opposed to a background loop's pause. */
   public static boolean beginSleep(long nanos) {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (top.iteration != null && top.iteration.job() != null) {
       return top.iteration.job().pause();
     }
@@ -33,7 +33,7 @@ public final class Loops {
    * nothing about how long a forked task lives, so only an implicit job pauses.
    */
   public static boolean beginTimedWait() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     return (top.iteration != null && top.iteration.job() != null)
         ? top.iteration.job().pause()
         : top.getTask() != null;
@@ -41,7 +41,7 @@ public final class Loops {
 
   /** Ends the iteration of the element that this thread drained last. */
   public static void beginDrain() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (top.iterationDrained) {
       top.endIteration();
     }
@@ -52,7 +52,7 @@ public final class Loops {
    * the worker has just taken.
    */
   public static boolean isAwaitingBatch() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     return isQueueWorker(top)
         && !Tracer.isInsideEntry()
         && (top.iteration == null || top.iteration.job() != null);
@@ -61,12 +61,13 @@ public final class Loops {
   /** As {@link #receiveElement}, for a batch's only element. */
   public static void receiveDrainedElement(@Nullable Task handedOver) {
     receiveElement(handedOver);
-    ThreadContext.getCurrent().top.iterationDrained = handedOver != null;
+    Activation top = ThreadContext.peekTop();
+    top.iterationDrained = handedOver != null && top.getTask() != null;
   }
 
   /** Ends the iteration of a worker that is about to block on an empty in-process queue. */
   public static void beginQueueWait() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (isQueueWorker(top)) {
       top.endIteration();
     }
@@ -74,10 +75,12 @@ public final class Loops {
 
   /** Starts a worker's iteration for an element that was queued with {@code handedOver}. */
   public static void receiveElement(@Nullable Task handedOver) {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (isQueueWorker(top) && !keepsOwnTask(top, handedOver)) {
       Tracer.endIteration();
-      top.iteration = handedOver == null ? null : new Iteration(handedOver, null, null);
+      if (handedOver != null) {
+        ThreadContext.getCurrent().top.iteration = new Iteration(handedOver, null, null);
+      }
     } else if (handedOver != null) {
       handedOver.end();
       Tracer.join(handedOver);

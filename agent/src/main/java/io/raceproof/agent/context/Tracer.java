@@ -16,12 +16,12 @@ public final class Tracer {
   private Tracer() {}
 
   public static @Nullable Task getCurrentTask() {
-    return ThreadContext.getCurrent().top.getTask();
+    return ThreadContext.peekTop().getTask();
   }
 
   /** Whether a request handler or a scheduled job runs here, as opposed to a loop or no trace. */
   public static boolean isInsideEntry() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     return top.ownTask != null && (top.kind == Kind.ENTRY || !top.ownTask.scope.isDetached());
   }
 
@@ -34,7 +34,7 @@ public final class Tracer {
     if (!AgentRuntime.getBackend().isEnabled()) {
       return null;
     }
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     Iteration iteration = top.iteration;
     if (iteration != null
         && iteration.job() != null
@@ -45,6 +45,7 @@ public final class Tracer {
       String jobName = SiteCapture.findOutermostMethod();
       if (jobName != null) {
         RootTrace trace = RootTrace.startJob(jobName);
+        top = ThreadContext.getCurrent().top;
         ImplicitJob job = new ImplicitJob(trace);
         job.continuesAt(captureSite(trace.getTask()));
         top.iteration = new Iteration(trace.getTask(), trace, job);
@@ -55,7 +56,7 @@ public final class Tracer {
 
   /** Whether work that the calling thread submits now may be the application's. */
   public static boolean mayFork() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     return !top.forksSuppressed && top.getTask() != null;
   }
 
@@ -66,7 +67,7 @@ public final class Tracer {
 
   /** Forks the current task. Returns null outside any trace, or if recording is off. */
   public static @Nullable Task forkCurrentTask() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     Task task = top.getTask();
     // Start-up code is an implicit job, and what it starts outlives it.
     boolean startingUp =
@@ -103,7 +104,12 @@ public final class Tracer {
 
   /** Ends the tasks of the calling thread, which is about to terminate. */
   public static void endThread() {
-    ThreadContext.getCurrent().top.leaveTrace();
+    ThreadContext.peekTop().leaveTrace();
+    ThreadContext.removeCurrent();
+  }
+
+  public static boolean isOnVirtualThread() {
+    return ThreadContext.isVirtual(Thread.currentThread());
   }
 
   /** Returns the site of an operation that the calling thread performs for {@code task}. */
@@ -115,7 +121,7 @@ public final class Tracer {
   public static Site captureSite(Task task, String operation) {
     return AgentRuntime.getSites()
         .captureSite(
-            task.scope.getSite(), ThreadContext.getCurrent().top.invocation, operation.hashCode());
+            task.scope.getSite(), ThreadContext.peekTop().invocation, operation.hashCode());
   }
 
   /** Makes an entry's {@code task} current until the result is closed. */
@@ -152,7 +158,7 @@ public final class Tracer {
    * that a request started leaves that request's trace, once the request has been answered.
    */
   public static void endIteration() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (isInsideEntry()) {
       top.endIteration();
     } else {
@@ -162,18 +168,18 @@ public final class Tracer {
 
   /** Returns the name of the scheduled job on this thread, if its polls start deliveries. */
   public static @Nullable String findConsumerJob() {
-    JobRun run = ThreadContext.getCurrent().top.jobRun;
+    JobRun run = ThreadContext.peekTop().jobRun;
     return run != null && run.isConsumer() ? run.name : null;
   }
 
   /** Whether this thread handles a message, or runs a pass of a loop. */
   public static boolean isInsideIteration() {
-    return ThreadContext.getCurrent().top.iteration != null;
+    return ThreadContext.peekTop().iteration != null;
   }
 
   /** Ends the previous poll's iteration. */
   static void beginPoll() {
-    Activation top = ThreadContext.getCurrent().top;
+    Activation top = ThreadContext.peekTop();
     if (top.jobRun != null) {
       top.jobRun.beginPoll(top.iteration == null ? null : top.iteration.task());
     }

@@ -148,6 +148,15 @@ public final class ClientExchange implements Joinable, ContentSource {
     return StreamObservers.observeInput(body, new ResponseObserver(this));
   }
 
+  /**
+   * Notes an encoding that a layer below the recorded headers has applied to the request's body.
+   */
+  public synchronized void noteRequestEncoding(@Nullable String encoding) {
+    if (encoding != null && !finished) {
+      head.headers().addIfAbsent("content-encoding", encoding);
+    }
+  }
+
   /** Lets {@code writer} write the request's whole body to {@code output}, and captures it. */
   public void writeRequestBody(OutputStream output, BodyWriter writer) throws IOException {
     requestBody.reset();

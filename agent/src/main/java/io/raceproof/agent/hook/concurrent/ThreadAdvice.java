@@ -10,6 +10,8 @@ import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.AtCall;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.Advice.Thrown;
+import org.jspecify.annotations.Nullable;
 
 /** Forks a task for each thread that the application starts. A pool's threads get none. */
 final class ThreadAdvice {
@@ -39,11 +41,15 @@ final class ThreadAdvice {
 
   @AtCall(type = THREAD, method = "runWith", call = "run", optional = true)
   static Runnable bindVirtualThread(@This Runnable body) {
-    Thread thread = Thread.currentThread();
-    if (!thread.getClass().getName().equals(VIRTUAL_THREAD)) {
-      return body;
+    Task task = Tracer.isOnVirtualThread() ? HandOffs.THREADS.take(Thread.currentThread()) : null;
+    return task == null ? body : Forked.bind(body, task);
+  }
+
+  @After(type = THREAD, method = "runWith", optional = true)
+  static void endVirtualThread(@Thrown @Nullable Throwable failure) {
+    if (Tracer.isOnVirtualThread()) {
+      Tracer.endThread();
     }
-    return Forked.bind(body, HandOffs.THREADS.take(thread));
   }
 
   @After(type = THREAD, method = "join")

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 /** The source of a {@link CatalogReader}'s connections. Only the catalog thread calls it. */
 interface CatalogConnector {
   /**
+   * Returns a connection that the caller must release.
+   *
    * @throws LoginDeferredException if a login could harm the service now
    */
   Connection acquireConnection() throws SQLException;

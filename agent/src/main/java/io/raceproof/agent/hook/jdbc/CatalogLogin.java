@@ -53,7 +53,8 @@ final class CatalogLogin {
     try {
       return driver.connect(url, (Properties) properties.clone());
     } catch (SQLException failure) {
-      if (hasCause(failure, error -> String.valueOf(error.getSQLState()).startsWith(AUTHORIZATION_STATE))) {
+      if (hasCause(
+          failure, error -> String.valueOf(error.getSQLState()).startsWith(AUTHORIZATION_STATE))) {
         REFUSED_HASHES.add(hash);
       }
       throw failure;

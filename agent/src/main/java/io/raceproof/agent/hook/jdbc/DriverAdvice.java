@@ -81,7 +81,9 @@ final class DriverAdvice {
       return;
     }
     CatalogAccount account =
-        AgentRuntime.getBackend().isReplay() ? null : CatalogAccount.getAccount(url, text, properties);
+        AgentRuntime.getBackend().isReplay()
+            ? null
+            : CatalogAccount.getAccount(url, text, properties);
     Session session =
         LoginTimeout.createSession(
             connection,
@@ -113,7 +115,8 @@ final class DriverAdvice {
     }
     return CatalogAccount.getAccount(url, text, properties)
         .getRetry()
-        .repeatLogin(() -> driver.connect(text, properties), LoginTimeout.findMillis(url, properties));
+        .repeatLogin(
+            () -> driver.connect(text, properties), LoginTimeout.findMillis(url, properties));
   }
 
   @Advice.After(

@@ -160,7 +160,8 @@ final class IdentityProbe {
   }
 
   /** Returns each row's cells by lower-case label. */
-  static List<Map<String, String>> listRows(Connection connection, String query) throws SQLException {
+  static List<Map<String, String>> listRows(Connection connection, String query)
+      throws SQLException {
     List<Map<String, String>> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {

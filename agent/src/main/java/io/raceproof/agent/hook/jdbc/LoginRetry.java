@@ -4,7 +4,6 @@ import static io.raceproof.agent.hook.jdbc.CatalogReader.readClockMillis;
 
 import io.raceproof.agent.weave.HostException;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

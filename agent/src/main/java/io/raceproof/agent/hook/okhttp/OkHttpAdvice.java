@@ -18,7 +18,9 @@ import okhttp3.Response;
 
 /** Adds {@link RecordingInterceptor} to every OkHttp call, and follows enqueued calls. */
 final class OkHttpAdvice {
-  private static final RecordingInterceptor INTERCEPTOR = new RecordingInterceptor();
+  private static final RequestBodyInterceptor BODY_INTERCEPTOR = new RequestBodyInterceptor();
+  private static final RecordingInterceptor INTERCEPTOR =
+      new RecordingInterceptor(BODY_INTERCEPTOR);
 
   /** Set while a call collects its interceptors. */
   private static final ThreadLocal<Boolean> BUILDING_CHAIN = ThreadLocal.withInitial(() -> false);
@@ -35,13 +37,25 @@ final class OkHttpAdvice {
   /** The interceptor comes last, so that it sees what the application's interceptors send. */
   @After(type = "okhttp3.OkHttpClient", method = "interceptors")
   static List<Interceptor> addInterceptor(@Return List<Interceptor> interceptors) {
+    return appendToChain(interceptors, INTERCEPTOR);
+  }
+
+  @After(type = "okhttp3.OkHttpClient", method = "networkInterceptors")
+  static List<Interceptor> addNetworkInterceptor(@Return List<Interceptor> interceptors) {
+    return appendToChain(interceptors, BODY_INTERCEPTOR);
+  }
+
+  @After(type = "okhttp3.internal.http.RealInterceptorChain", method = "<init>")
+  static void endChain() {
+    BUILDING_CHAIN.set(false);
+  }
+
+  private static List<Interceptor> appendToChain(List<Interceptor> interceptors, Interceptor last) {
     if (!BUILDING_CHAIN.get()) {
       return interceptors;
     }
-    BUILDING_CHAIN.set(false);
     List<Interceptor> extended = new ArrayList<>(interceptors);
-
-    extended.add(INTERCEPTOR);
+    extended.add(last);
     return extended;
   }
 

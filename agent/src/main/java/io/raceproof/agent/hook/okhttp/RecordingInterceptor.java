@@ -13,24 +13,25 @@ import java.util.Objects;
 import okhttp3.FormBody;
 import okhttp3.Headers;
 import okhttp3.Interceptor;
-import okhttp3.MediaType;
 import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
 import okhttp3.ResponseBody;
 import okhttp3.internal.http.RealResponseBody;
 import okio.Buffer;
-import okio.BufferedSink;
 import okio.BufferedSource;
-import okio.ForwardingSink;
 import okio.ForwardingSource;
 import okio.Okio;
 import okio.Timeout;
-import org.jspecify.annotations.Nullable;
 
 /** Records each call that passes through an OkHttp client. Thread-safe. */
 final class RecordingInterceptor implements Interceptor {
   private final WeakIdentityMap<Object, Call> enqueuedCalls = new WeakIdentityMap<>();
+  private final RequestBodyInterceptor bodyInterceptor;
+
+  RecordingInterceptor(RequestBodyInterceptor bodyInterceptor) {
+    this.bodyInterceptor = bodyInterceptor;
+  }
 
   void addEnqueuedCall(Object clientCall, Call call) {
     enqueuedCalls.put(clientCall, call);
@@ -45,7 +46,7 @@ final class RecordingInterceptor implements Interceptor {
       Call call = enqueued == null ? Call.begin() : enqueued;
       if (call != null) {
         exchange = new ClientExchange(call, describeRequest(request));
-        request = traceRequest(request, call, exchange);
+        request = traceRequest(chain, call, exchange);
       }
     } catch (RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure("okhttp", failure);
@@ -60,6 +61,8 @@ final class RecordingInterceptor implements Interceptor {
     } catch (IOException | RuntimeException failure) {
       exchange.fail(failure);
       throw failure;
+    } finally {
+      bodyInterceptor.removeExchange(chain.call());
     }
     try {
       return captureResponse(response, exchange);
@@ -78,21 +81,22 @@ final class RecordingInterceptor implements Interceptor {
     return RequestHead.forCall(request.method(), request.url().uri(), headers);
   }
 
-  private static Request traceRequest(Request request, Call call, ClientExchange exchange)
-      throws IOException {
-    Request.Builder traced =
-        request.newBuilder().header(CausalContext.HEADER_NAME, call.formatContextHeader());
+  private Request traceRequest(Chain chain, Call call, ClientExchange exchange) throws IOException {
+    Request request = chain.request();
     if (request.body() == null) {
       exchange.getRequestBody().markEnd();
     } else if (request.body() instanceof FormBody form) {
-      // Network interceptors read its fields, and writing it twice has no effect.
+      // Writing it twice has no effect.
       Buffer content = new Buffer();
       form.writeTo(content);
       exchange.writeRequestBody(OutputStream.nullOutputStream(), content::writeTo);
     } else {
-      traced.method(request.method(), new CapturingBody(request.body(), exchange));
+      bodyInterceptor.addExchange(chain.call(), exchange);
     }
-    return traced.build();
+    return request
+        .newBuilder()
+        .header(CausalContext.HEADER_NAME, call.formatContextHeader())
+        .build();
   }
 
   private static Response captureResponse(Response response, ClientExchange exchange) {
@@ -132,55 +136,5 @@ final class RecordingInterceptor implements Interceptor {
       capture.add(headers.name(index), headers.value(index));
     }
     return capture;
-  }
-
-  private static final class CapturingBody extends RequestBody {
-    private final RequestBody body;
-    private final ClientExchange exchange;
-
-    CapturingBody(RequestBody body, ClientExchange exchange) {
-      this.body = body;
-      this.exchange = exchange;
-    }
-
-    @Override
-    public @Nullable MediaType contentType() {
-      return body.contentType();
-    }
-
-    @Override
-    public long contentLength() throws IOException {
-      return body.contentLength();
-    }
-
-    @Override
-    public boolean isOneShot() {
-      return body.isOneShot();
-    }
-
-    @Override
-    public boolean isDuplex() {
-      return body.isDuplex();
-    }
-
-    @Override
-    public void writeTo(BufferedSink sink) throws IOException {
-      exchange.writeRequestBody(
-          sink.outputStream(),
-          output -> {
-            BufferedSink capturing =
-                Okio.buffer(
-                    new ForwardingSink(Okio.sink(output)) {
-                      @Override
-                      public Timeout timeout() {
-                        return sink.timeout();
-                      }
-                    });
-            body.writeTo(capturing);
-            if (capturing.isOpen()) {
-              capturing.emit();
-            }
-          });
-    }
   }
 }

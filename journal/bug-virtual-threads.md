@@ -1,0 +1,11 @@
+# virtual-threads: each parked virtual thread holds state outside the budget
+
+- **Found by** the tester of the agent inside a service, a model.
+- **Shown by** 150,000 parked virtual threads, which added 136 MiB.
+- **Cause.** Every virtual thread got a wrapper, a thread-local table and two activations, even while recording was paused.
+- **Fix.** A virtual thread gets a context only once it has something to record, and reserves 1 KiB for it. With `-XX:TieredStopAtLevel=1`, the added heap fell from 91 to 15 MiB.
+- **Cost.** A virtual thread finds its context in a hash table. Outside a request or forked task, its sites come from backtraces.
+- **Still open.** With the default compilers the heap was still 92 MiB larger, nearly all of it in the JVM's stack chunks. Their size depends on the compiler tier at the
+  time of parking: 92 to 145 MiB without the agent, and 190 to 222 MiB with it. With `-Xint` they differ by 2 MiB. Forbidding inlining of all agent code closed the
+  difference after a warm-up, but forbidding it only for the thread hooks did not.
+- **Test.** The case `virtual-thread-state`. The case `virtual-threads` is expected to fail.
