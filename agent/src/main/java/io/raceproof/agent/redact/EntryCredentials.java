@@ -44,7 +44,10 @@ public final class EntryCredentials {
 
   private volatile @Nullable OverflowFilter overflow;
 
-  /** If not null, this instance belongs to no entry and passes its credentials on. */
+  /**
+   * If not null, this instance belongs to no entry and passes its credentials on. Without a {@code
+   * tokenizer}, it keeps none.
+   */
   private final @Nullable FetchedCredentials fetched;
 
   private volatile List<Credential> credentials = List.of();
@@ -89,11 +92,11 @@ public final class EntryCredentials {
     this(path, null);
   }
 
-  /** Creates the instance for work outside any entry. */
-  EntryCredentials(FetchedCredentials fetched) {
+  /** Creates an instance for work outside any entry. */
+  EntryCredentials(FetchedCredentials fetched, @Nullable Tokenizer tokenizer) {
     this.fetched = fetched;
+    this.tokenizer = tokenizer;
     path = "";
-    tokenizer = null;
   }
 
   /** Adds the long parts of a header's {@code value} that differ in its redacted form. */
@@ -129,7 +132,9 @@ public final class EntryCredentials {
   void addWithOtherForms(Credential credential) {
     if (fetched != null) {
       fetched.addCredential(credential);
-      return;
+      if (tokenizer == null) {
+        return;
+      }
     }
     addCredential(credential);
     byte[] secret = credential.secret.getBytes(ISO_8859_1);

@@ -45,16 +45,16 @@ public final class Redactor {
     this.tokenizer = tokenizer;
     names = new NameClassifier(configuredFields);
     fetched = new FetchedCredentials();
-    credentials = new EntryCredentials(fetched);
+    credentials = new EntryCredentials(fetched, null);
     login = false;
     forEntry = false;
   }
 
-  private Redactor(Redactor base, String path, boolean login) {
+  private Redactor(Redactor base, EntryCredentials credentials, boolean login) {
     tokenizer = base.tokenizer;
     names = base.names;
     fetched = base.fetched;
-    credentials = new EntryCredentials(path, tokenizer);
+    this.credentials = credentials;
     this.login = login;
     forEntry = true;
   }
@@ -64,7 +64,7 @@ public final class Redactor {
    * or that was in {@code redactedMessage}, wherever that occurs.
    */
   public Redactor createForEntry(Bytes redactedMessage) {
-    Redactor redactor = new Redactor(this, "", false);
+    Redactor redactor = new Redactor(this, new EntryCredentials("", tokenizer), false);
     fetched
         .findCredentials(redactedMessage.unwrap())
         .forEach(redactor.credentials::addWithOtherForms);
@@ -73,12 +73,18 @@ public final class Redactor {
 
   /** As {@link #createForEntry}, for a request. {@code path} has no query. */
   public Redactor createForRequest(String method, String path) {
-    Redactor redactor = new Redactor(this, path, Logins.isLogin(method, path));
+    Redactor redactor =
+        new Redactor(this, new EntryCredentials(path, tokenizer), Logins.isLogin(method, path));
     String pathToken = Logins.findPathToken(path);
     if (pathToken != null) {
       redactor.redactField("token", pathToken.getBytes(StandardCharsets.UTF_8));
     }
     return redactor;
+  }
+
+  /** Returns a redactor that remembers a message's credentials: this one, if it is an entry's. */
+  public Redactor scopeToMessage() {
+    return forEntry ? this : new Redactor(this, new EntryCredentials(fetched, tokenizer), false);
   }
 
   public EntryCredentials getCredentials() {
@@ -258,12 +264,19 @@ public final class Redactor {
     return redacted == original ? value : new String(redacted, StandardCharsets.UTF_8);
   }
 
-  /** As {@link #redactHeader}, for a message header of any encoding. Returns a copy. */
+  /**
+   * As {@link #redactHeader}, for a message header of any encoding, whose credentials it then
+   * replaces everywhere. Returns a copy.
+   */
   public byte[] redactBinaryHeader(String name, byte[] value) {
-    return HeaderName.of(name).credential()
-        ? redactHeader(name, new String(value, StandardCharsets.ISO_8859_1))
-            .getBytes(StandardCharsets.ISO_8859_1)
-        : redactField(name, value.clone());
+    byte[] redactedField = redactField(name, value.clone());
+    if (!HeaderName.of(name).credential()) {
+      return redactedField;
+    }
+    String text = new String(value, StandardCharsets.ISO_8859_1);
+    String redacted = redactHeader(name, text);
+    credentials.addHeader(text, redacted, EntryCredentials.Source.DATA);
+    return redacted.getBytes(StandardCharsets.ISO_8859_1);
   }
 
   private byte[] redactBytes(Sensitivity sensitivity, byte[] value) {

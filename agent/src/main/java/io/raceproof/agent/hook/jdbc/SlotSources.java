@@ -29,6 +29,13 @@ final class SlotSources {
 
   private static final Set<String> FORMAT_FUNCTIONS =
       splitWords("to_char to_date to_timestamp date_format str_to_date encode decode");
+
+  /** The functions that compare their first two arguments. */
+  private static final Set<String> COMPARISON_FUNCTIONS =
+      splitWords(
+          "locate instr strpos charindex starts_with strcmp find_in_set nullif regexp_like"
+              + " regexp_instr regexp_match similarity word_similarity levenshtein difference");
+
   private static final Pattern PAIR_FUNCTION =
       Pattern.compile("jsonb?_(?:build_)?object|hstore|set_config");
   private static final Pattern UPDATE_FUNCTION =
@@ -138,6 +145,9 @@ final class SlotSources {
         argumentNames.addAll(names);
       } else if (index >= firstKeyIndex || (index > 0 && FORMAT_FUNCTIONS.contains(function))) {
         argumentNames = Set.of();
+      } else if (index < 2 && arguments.size() > 1 && COMPARISON_FUNCTIONS.contains(function)) {
+        argumentNames = new LinkedHashSet<>(lineage.findSources(arguments.get(1 - index)));
+        argumentNames.addAll(names);
       }
       visitTerms(arguments.get(index), argumentNames, Set.of());
     }

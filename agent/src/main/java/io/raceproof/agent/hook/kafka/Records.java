@@ -68,12 +68,17 @@ final class Records {
         .toList();
   }
 
-  static KafkaRecord redactRecord(KafkaRecord record, Redactor redactor) {
+  static KafkaRecord redactRecord(KafkaRecord record, Redactor baseRedactor) {
+    Redactor redactor = baseRedactor.scopeToMessage();
+    // The headers and the value name what the other parts may repeat.
+    record.headers().forEach(header -> redactHeader(header, redactor));
+    Bytes value =
+        record.value() == null ? null : MessageBodies.redactBody(record.value(), redactor);
     return new KafkaRecord(
         record.topic(),
         record.position(),
         record.key() == null ? null : MessageBodies.redactBody(record.key(), redactor),
-        record.value() == null ? null : MessageBodies.redactBody(record.value(), redactor),
+        value,
         record.headers().stream().map(header -> redactHeader(header, redactor)).toList());
   }
 

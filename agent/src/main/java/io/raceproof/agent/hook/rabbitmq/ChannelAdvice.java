@@ -56,7 +56,8 @@ final class ChannelAdvice {
               RabbitOperation.Type.PUBLISH,
               state.getId(),
               List.of(),
-              Messages.copyMessage(exchange, routingKey, properties, body)));
+              Messages.copyMessage(
+                  exchange, routingKey, properties, body, AgentRuntime.getRedactor())));
     }
   }
 

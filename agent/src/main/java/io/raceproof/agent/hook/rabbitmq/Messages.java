@@ -3,7 +3,6 @@ package io.raceproof.agent.hook.rabbitmq;
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.LongString;
 import com.rabbitmq.client.impl.AMQImpl;
-import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.MessageBodies;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
@@ -38,9 +37,14 @@ final class Messages {
       String exchange,
       String routingKey,
       AMQP.@Nullable BasicProperties properties,
-      byte @Nullable [] body)
+      byte @Nullable [] body,
+      Redactor baseRedactor)
       throws IOException {
-    Redactor redactor = AgentRuntime.getRedactor();
+    Redactor redactor = baseRedactor.scopeToMessage();
+    if (properties != null && properties.getHeaders() != null) {
+      // The headers name values that the body may repeat, and the reverse.
+      redactTable("", properties.getHeaders(), redactor);
+    }
     // The body names the values that the routing key and the properties may repeat.
     Bytes redactedBody =
         body == null
@@ -50,15 +54,16 @@ final class Messages {
     redacted =
         redacted
             .builder()
-            .correlationId(redactProperty(redacted.getCorrelationId()))
-            .messageId(redactProperty(redacted.getMessageId()))
-            .replyTo(redactProperty(redacted.getReplyTo()))
-            .type(redactProperty(redacted.getType()))
-            .appId(redactProperty(redacted.getAppId()))
-            .userId(redactProperty(redacted.getUserId()))
+            .correlationId(redactProperty(redacted.getCorrelationId(), redactor))
+            .messageId(redactProperty(redacted.getMessageId(), redactor))
+            .replyTo(redactProperty(redacted.getReplyTo(), redactor))
+            .type(redactProperty(redacted.getType(), redactor))
+            .appId(redactProperty(redacted.getAppId(), redactor))
+            .userId(redactProperty(redacted.getUserId(), redactor))
             .build();
     if (redacted.getHeaders() != null) {
-      redacted = redacted.builder().headers(redactTable(redacted.getHeaders())).build();
+      redacted =
+          redacted.builder().headers(redactTable("", redacted.getHeaders(), redactor)).build();
     }
     return new RabbitMessage(
         exchange,
@@ -73,33 +78,39 @@ final class Messages {
             new DataInputStream(new ByteArrayInputStream(message.properties().unwrap())));
   }
 
-  private static @Nullable String redactProperty(@Nullable String value) {
-    return value == null ? null : AgentRuntime.getRedactor().redactText(value);
+  private static @Nullable String redactProperty(@Nullable String value, Redactor redactor) {
+    return value == null ? null : redactor.redactText(value);
   }
 
-  private static Map<String, Object> redactTable(Map<?, ?> table) {
+  /** A field whose name says nothing of its own has that of its table, {@code tableName}. */
+  private static Map<String, Object> redactTable(
+      String tableName, Map<?, ?> table, Redactor redactor) {
     Map<String, Object> redacted = new LinkedHashMap<>();
     table.forEach(
-        (name, value) -> redacted.put(name.toString(), redactField(name.toString(), value)));
+        (key, value) -> {
+          String name = key.toString();
+          boolean inherits = redactor.isGenericField(name) && !tableName.isEmpty();
+          redacted.put(name, redactField(inherits ? tableName : name, value, redactor));
+        });
     return redacted;
   }
 
-  private static Object redactField(String name, Object value) {
+  private static Object redactField(String name, Object value, Redactor redactor) {
     if (value instanceof Map<?, ?> table) {
-      return redactTable(table);
+      return redactTable(name, table, redactor);
     } else if (value instanceof Object[] elements) {
-      return redactField(name, Arrays.asList(elements));
+      return redactField(name, Arrays.asList(elements), redactor);
     } else if (value instanceof List<?> elements) {
-      return elements.stream().map(element -> redactField(name, element)).toList();
+      return elements.stream().map(element -> redactField(name, element, redactor)).toList();
     } else if (value instanceof byte[] bytes) {
-      return AgentRuntime.getRedactor().redactBinaryHeader(name, bytes);
+      return redactor.redactBinaryHeader(name, bytes);
     } else if (value instanceof Integer || value instanceof Long) {
-      byte[] digits =
-          AgentRuntime.getRedactor().redactField(name, Bytes.ofUtf8(value.toString()).unwrap());
+      byte[] digits = redactor.redactField(name, Bytes.ofUtf8(value.toString()).unwrap());
       BigInteger token = new BigInteger(Bytes.wrap(digits).toUtf8());
       return value instanceof Long ? (Object) token.longValue() : (Object) token.intValue();
     } else if (value instanceof String || value instanceof LongString) {
-      return AgentRuntime.getRedactor().redactHeader(name, value.toString());
+      return Bytes.wrap(redactor.redactBinaryHeader(name, Bytes.ofUtf8(value.toString()).unwrap()))
+          .toUtf8();
     }
     return value;
   }

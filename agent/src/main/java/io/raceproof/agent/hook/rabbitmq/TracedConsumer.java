@@ -77,7 +77,11 @@ final class TracedConsumer implements Consumer {
               channel.getId(),
               List.of(queue),
               Messages.copyMessage(
-                  envelope.getExchange(), envelope.getRoutingKey(), properties, body));
+                  envelope.getExchange(),
+                  envelope.getRoutingKey(),
+                  properties,
+                  body,
+                  AgentRuntime.getRedactor()));
       if (!autoAck) {
         channel.addUnacknowledged(envelope.getDeliveryTag(), delivery);
       }

@@ -94,6 +94,7 @@ final class RedisRedaction {
       Bytes argument = arguments.get(index);
       if (script && index >= 2 + scriptKeys.size()) {
         name = findArgumentName(scriptNames, index - 2 - scriptKeys.size(), argument);
+        name = name == null ? findFieldArgument(command, scriptNames, index) : name;
         name = name == null ? findScriptValueName(namingKeys, argument) : name;
       }
       if (script && index > 2 && isSecretArgument(arguments.get(index - 1), argument)) {
@@ -115,6 +116,25 @@ final class RedisRedaction {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the hash field that precedes a script's argument at {@code index}, if its name is
+   * sensitive. A number that does not directly follow its field is as likely a limit or a TTL.
+   */
+  private @Nullable Bytes findFieldArgument(RedisCommand command, ScriptNames names, int index) {
+    int offset = 2 + listScriptKeys(command).size();
+    Integer fieldIndex = names.fieldIndexes().floor(index - offset);
+    if (fieldIndex == null || offset + fieldIndex == index) {
+      return null;
+    }
+    Bytes field = command.getArgument(offset + fieldIndex);
+    boolean number = SCORE.matcher(command.getArgument(index).toUtf8()).matches();
+    return isSensitiveName(field) && (offset + fieldIndex + 1 == index || !number) ? field : null;
+  }
+
+  private boolean isSensitiveName(Bytes field) {
+    return isName(field) && redactor.isSensitiveField(CodecStrings.decodeName(field));
   }
 
   /** Returns the sensitive name in {@code pairs} such as {@code name password value X}. */
@@ -153,7 +173,7 @@ final class RedisRedaction {
   /** A script may take fields and values in pairs. A number there is as likely a limit or a TTL. */
   private boolean isSecretArgument(Bytes previous, Bytes argument) {
     return isName(previous)
-        && redactor.isSecretField(previous.toUtf8())
+        && redactor.isSecretField(CodecStrings.decodeName(previous))
         && previous.toUtf8().indexOf(':') < 0
         && argument.toUtf8().chars().anyMatch(Character::isLetter);
   }
@@ -280,6 +300,15 @@ final class RedisRedaction {
           });
     }
     Bytes name = findReplyField(names, 0, 1, getText(reply));
+    if (name == null && !names.constants().contains(getText(reply).toUtf8())) {
+      int offset = 2 + listScriptKeys(command).size();
+      name =
+          names.fieldIndexes().headSet(command.arguments().size() - offset).stream()
+              .map(index -> command.getArgument(offset + index))
+              .filter(this::isSensitiveName)
+              .findFirst()
+              .orElse(null);
+    }
     return redactNamedValue(
         name == null ? findScriptValueName(listScriptKeys(command), getText(reply)) : name, reply);
   }

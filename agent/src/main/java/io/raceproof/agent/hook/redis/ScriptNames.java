@@ -1,9 +1,12 @@
 package io.raceproof.agent.hook.redis;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,11 +15,16 @@ import java.util.regex.Pattern;
  *
  * @param arguments has any number of names for each element of {@code ARGV}
  * @param replyFields the fields of each HGET or HMGET whose result the script returns
+ * @param fieldIndexes the elements of {@code ARGV}, from 0, that it uses as a hash's field
  * @param constants the literals that such a script may return instead
  */
 record ScriptNames(
-    List<ArgumentName> arguments, List<List<String>> replyFields, List<String> constants) {
-  static final ScriptNames NONE = new ScriptNames(List.of(), List.of(), List.of());
+    List<ArgumentName> arguments,
+    List<List<String>> replyFields,
+    NavigableSet<Integer> fieldIndexes,
+    List<String> constants) {
+  static final ScriptNames NONE =
+      new ScriptNames(List.of(), List.of(), Collections.emptyNavigableSet(), List.of());
 
   private static final String LITERAL = "['\"](?<field>[\\w.:-]++)['\"]";
   private static final String OPERAND =
@@ -30,6 +38,8 @@ record ScriptNames(
   private static final Pattern FIELD_READ =
       Pattern.compile(
           "\\b(?<variable>\\w++)\\s*+=?\\s*+redis\\.p?call\\(\\s*+['\"](?i:hm?get)['\"]\\s*+,[^,()]++,(?<fields>[^()]*+)\\)");
+  private static final Pattern FIELD_OPERAND =
+      Pattern.compile("['\"](?i:hm?[gs]et(?:nx)?|hexists|hdel)['\"]\\s*+,[^,()]++,\\s*+" + OPERAND);
   private static final Pattern RETURN = Pattern.compile("\\breturn\\s++(\\w++)(?![\\[.])");
 
   /** {@code argumentIndex} counts from 0. {@code variable} is false for the name of a field. */
@@ -56,18 +66,30 @@ record ScriptNames(
         replyFields.add(fields);
       }
     }
+    Map<String, Integer> indexesByVariable = new HashMap<>();
+    List<ArgumentName> arguments = listArgumentNames(body, fieldsByVariable, indexesByVariable);
+    NavigableSet<Integer> fieldIndexes = new TreeSet<>();
+    for (Matcher field = FIELD_OPERAND.matcher(body); field.find(); ) {
+      fieldIndexes.add(findArgumentIndex(field.group("operand"), indexesByVariable));
+    }
+    fieldIndexes.remove(-1);
     return new ScriptNames(
-        listArgumentNames(body, fieldsByVariable),
+        arguments,
         replyFields,
-        replyFields.isEmpty()
+        fieldIndexes,
+        replyFields.isEmpty() && fieldIndexes.isEmpty()
             ? List.of()
             : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList());
   }
 
+  /**
+   * Also fills {@code indexesByVariable} with the variables that hold an element of {@code ARGV}.
+   */
   private static List<ArgumentName> listArgumentNames(
-      String body, Map<String, List<String>> fieldsByVariable) {
+      String body,
+      Map<String, List<String>> fieldsByVariable,
+      Map<String, Integer> indexesByVariable) {
     List<ArgumentName> names = new ArrayList<>();
-    Map<String, Integer> indexesByVariable = new HashMap<>();
     for (Matcher assignment = ASSIGNMENT.matcher(body); assignment.find(); ) {
       int index = findArgumentIndex(assignment.group("operand"), indexesByVariable);
       if (index < 0) {

@@ -53,6 +53,10 @@ class SqlRedactionTest {
         "select id from users where json_unquote(json_extract(doc, '$.lastName')) = 'Xq7Lm2Vt'",
         "insert into settings (owner, value, name) values ('ann', 'dark', 'theme'), ('bob', 'Xq7Lm2Vt', 'smtp_password')",
         "update settings set setting_value = 'Xq7Lm2Vt' where setting_key = 'smtp.password' and owner = 'ann'",
+        "insert into attributes (account_id, attributes_KEY, attributes) values (1, 'password', 'Xq7Lm2Vt')",
+        "select a.id from accounts a join attributes t on a.id = t.account_id and t.attributes_KEY = 'password' where t.attributes = 'Xq7Lm2Vt'",
+        "select id from users where locate('Xq7Lm2Vt', last_name) > 0 and instr(plan, 'gold') > 0",
+        "select id from users where starts_with(lower(last_name), 'Xq7Lm2Vt')",
         "create user 'ann'@'localhost' identified by 'Xq7Lm2Vt'"
       })
   void redactsOnlyTheNamedSlot(String sql) {
@@ -78,6 +82,8 @@ class SqlRedactionTest {
       select id, u from users u; id u; (ann) (,Xq7Lm2Vt)
       select id, doc->>'password' from users; id ?column?; ann Xq7Lm2Vt
       select owner, name, value from settings; owner name value; ann smtp_password Xq7Lm2Vt
+      select t.id, t.attributes_KEY, t.attributes from t; id attributes_key attributes; ann password Xq7Lm2Vt
+      select attributes from t where attributes_key = 'password'; attributes; Xq7Lm2Vt
       select * from settings; value name; Xq7Lm2Vt smtp_password
       select s.value as v1 from settings s where s.name = 'smtp_password'; v1; Xq7Lm2Vt
       select name, value from settings where name in ('theme', 'smtp_password'); name value; theme dark

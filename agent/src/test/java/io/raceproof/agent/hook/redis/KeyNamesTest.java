@@ -8,6 +8,8 @@ import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,32 @@ class KeyNamesTest {
     assertThat(token).isNotEqualTo("hunter2");
     assertThat(createRedaction().redactCommand(command))
         .isEqualTo(createCommand("EVAL", body, "1", "user:7", owner, token));
+  }
+
+  /** The field is {@code password} as plain text and as a Kryo string. */
+  @ParameterizedTest
+  @ValueSource(strings = {"70617373776f7264", "0370617373776f72e4"})
+  void namesArgumentsAndTheReplyByAFieldThatIsAnArgument(String fieldHex) {
+    String body =
+        "local v = redis.call('hget', KEYS[1], ARGV[2]) if v == ARGV[3] then"
+            + " redis.call('hset', KEYS[1], ARGV[2], ARGV[4]) end"
+            + " redis.call('hset', KEYS[1], ARGV[6], ARGV[7]) return v";
+    List<Bytes> arguments =
+        new ArrayList<>(
+            createCommand(
+                    "EVAL", body, "1", "user:7", "owner", "", "hunter2", "hunter3", "60000", "plan",
+                    "gold")
+                .arguments());
+    arguments.set(4, Bytes.wrap(HexFormat.of().parseHex(fieldHex)));
+    RedisCommand command = new RedisCommand("EVAL", arguments);
+    ScriptCache.addScript(command);
+    List<Bytes> expected = new ArrayList<>(arguments);
+    expected.set(5, redactLastArgument("HSET user:7 password hunter2"));
+    expected.set(6, redactLastArgument("HSET user:7 password hunter3"));
+
+    assertThat(createRedaction().redactCommand(command).arguments()).isEqualTo(expected);
+    assertThat(redactFirstReply(command, new RedisValue.Text(Bytes.ofUtf8("hunter2"))))
+        .isEqualTo(new RedisValue.Text(expected.get(5)));
   }
 
   @ParameterizedTest

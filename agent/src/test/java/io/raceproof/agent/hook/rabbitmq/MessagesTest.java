@@ -1,0 +1,44 @@
+package io.raceproof.agent.hook.rabbitmq;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rabbitmq.client.AMQP;
+import io.raceproof.agent.redact.Redactor;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.stores.rabbitmq.model.RabbitMessage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MessagesTest {
+  private static final String SECRET = "Xq7Lm2Vt";
+
+  static Stream<Object> listHeaderValues() {
+    return Stream.of(SECRET, Map.of("value", SECRET), List.of(Map.of("new", SECRET)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHeaderValues")
+  void replacesAHeadersSecretInTheWholeMessage(Object value) throws IOException {
+    AMQP.BasicProperties properties =
+        new AMQP.BasicProperties.Builder()
+            .headers(Map.of("password", value, "plan", Map.of("value", "gold")))
+            .build();
+
+    RabbitMessage message =
+        Messages.copyMessage(
+            "mail",
+            SECRET,
+            properties,
+            Bytes.ofUtf8("{\"text\":\"" + SECRET + "\"}").unwrap(),
+            Redactor.createObserved(List.of(), secret -> {}));
+
+    String token = message.routingKey();
+    assertThat(token).isNotEqualTo(SECRET);
+    assertThat(message.body().toUtf8()).isEqualTo("{\"text\":\"" + token + "\"}");
+    assertThat(message.properties().toUtf8()).contains(token, "gold").doesNotContain(SECRET);
+  }
+}
