@@ -71,7 +71,9 @@ final class SingleVoterCheck {
     }
     LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
     RaftConfigurationProto group = entry.getConfigurationEntry();
-    return group.getPeersCount() == 1 && group.getOldPeersCount() == 0
+    return group.getPeersCount() == 1
+            && group.getOldPeersCount() == 0
+            && group.getPeers(0).getId().toStringUtf8().equals(settings.nodeId())
         ? Optional.of(LogPosition.of(entry.getTerm(), entry.getIndex()))
         : Optional.empty();
   }
