@@ -52,16 +52,6 @@ public final class Planner {
     return findBranches().map(branches -> createPlan(branches.createActors(getRoot(first), false)));
   }
 
-  /** Returns a value that is equal for two witnesses only if their replays are the same. */
-  public ReplayScope describeScope() {
-    List<ReplayPlan> plans = new ArrayList<>(planUncertainIssueOrders());
-    Stream.of(planPair(), planWorkflows(), planPublishers())
-        .flatMap(Optional::stream)
-        .forEach(plans::add);
-    plans.addAll(planFurtherActors());
-    return new ReplayScope(plans.stream().map(ReplayScope.Part::of).toList());
-  }
-
   /** Plans the pair with each issue order that the recording allows but does not establish. */
   public List<ReplayPlan> planUncertainIssueOrders() {
     if (first.position().traceId() == second.position().traceId()) {
@@ -127,7 +117,7 @@ public final class Planner {
 
   /**
    * Plans the pair with each related trace that wrote the contested key while both were running,
-   * with an insert that overtook it, or with the parallel branches that overlapped it.
+   * with an insert that overtook it, with the second worker of a requeued task, or with the parallel branches that overlapped it.
    */
   public List<ReplayPlan> planFurtherActors() {
     if (first.position().traceId() == second.position().traceId()) {
@@ -139,7 +129,9 @@ public final class Planner {
     }
     if (witness.anomaly() == Anomaly.NONE) {
       return new OvertakenInserts(recording, getContested())
-          .findActors(first, second).map(this::createPlan).stream().toList();
+          .findActors(first, second)
+          .or(() -> new RequeuedWork(recording, getContested()).findActors(first, second))
+          .map(this::createPlan).stream().toList();
     }
     List<Event> roots = listRoots();
     Set<Site> thirdSites = new HashSet<>();

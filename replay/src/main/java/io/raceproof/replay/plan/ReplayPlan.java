@@ -89,14 +89,6 @@ public record ReplayPlan(
                     && types.stream().anyMatch(AccessType::isWrite));
   }
 
-  /** Whether an actor wrote the contested key in production. */
-  public boolean writesContestedKey() {
-    return eventsByActor.stream()
-        .flatMap(List::stream)
-        .flatMap(event -> event.accesses().stream())
-        .anyMatch(access -> access.type().isWrite() && access.resource().overlaps(contested));
-  }
-
   /**
    * Whether each recorded message of the actors has a recorded delivery to each of its consumers.
    */
