@@ -194,12 +194,16 @@ final class BenignDifferences {
       Cell cell =
           Collections.min(
               open,
-              Comparator.comparing(Cell::isState)
+              // An effect is already declared, so only another cell has a remedy.
+              Comparator.comparing((Cell each) -> each.kind() == Cell.Kind.EFFECT)
+                  .thenComparing(Cell::isState)
                   .thenComparing(each -> !comparison.getInputs().belongsToEntity(each)));
       return new Judgment.Undecided(
           Phrases.describeEnding(comparison, List.of(cell))
               + ", and no experiment shows whether that matters",
-          Remedies.declareCell(comparison, cell));
+          cell.kind() == Cell.Kind.EFFECT
+              ? Remedies.declareInvariant(comparison)
+              : Remedies.declareCell(comparison, cell));
     }
     if (comparison.listReferences().stream()
         .filter(reference -> cells.containsAll(comparison.listDifferences(reference)))

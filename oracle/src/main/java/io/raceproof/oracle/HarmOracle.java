@@ -1,5 +1,8 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.harm.SurplusAmounts;
+import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Context;
@@ -75,9 +78,42 @@ public final class HarmOracle {
     Comparison raw = new Comparison(context, suspect, context.observer()::observeRaw);
     raw.addReferences(Set.of());
     Judgment judgment = judgeCells(suspect, raw);
-    return judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign
-        ? new HiddenDifferences(raw, createProver(suspect)).judgeDifference().orElse(judgment)
+    if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
+      judgment =
+          new HiddenDifferences(raw, createProver(suspect)).judgeDifference().orElse(judgment);
+    }
+    return judgment instanceof Judgment.Undecided
+        ? proveTimedOutEffect(raw).orElse(judgment)
         : judgment;
+  }
+
+  /**
+   * A caller's timeout does not cancel a declared effect, so one more such call than in any serial
+   * order is a harm, unless an actor reacts to the other and may undo it.
+   */
+  private Optional<Judgment> proveTimedOutEffect(Comparison raw) {
+    if (raw.getSuspect().getCalls().stream()
+        .noneMatch(call -> call.getEvent().operation().completion() == Completion.TIMED_OUT)) {
+      return Optional.empty();
+    }
+    Comparison presumed =
+        compareMasked(
+            context.withObserver(context.observer().withAcceptedTimeouts()),
+            raw.getSuspect().getSubject());
+    List<OutsideCall> calls = presumed.getSuspect().getCalls();
+    return new Effects(presumed)
+        .findViolation()
+        .filter(
+            unused ->
+                presumed.areAllUnaware()
+                    && presumed
+                        .streamFullRuns()
+                        .allMatch(
+                            serial ->
+                                OutsideCall.countUnrefused(serial.getCalls())
+                                    < OutsideCall.selectAccepted(calls).size()))
+        .map(violation -> judgeViolation(presumed, violation))
+        .filter(Judgment.Harmful.class::isInstance);
   }
 
   private HiddenDifferences.Prover createProver(Subject.Suspect suspect) {
@@ -91,17 +127,13 @@ public final class HarmOracle {
       public Judgment judgeUnmasked(Set<Cell> cells) {
         return judgeComparison(
             compareMasked(
-                new Context(
-                    context.trial(),
-                    context.declarations(),
-                    context.laboratory(),
-                    context.observer().withUnmaskedCells(cells)),
+                context.withObserver(context.observer().withUnmaskedCells(cells)),
                 suspect));
       }
     };
   }
 
-  private static Comparison compareMasked(Context context, Subject.Suspect suspect) {
+  private static Comparison compareMasked(Context context, Subject suspect) {
     Comparison comparison = new Comparison(context, suspect, context.observer()::observeMasked);
     comparison.addReferences(Set.of(Acceptance.REFUSED));
     return comparison;
@@ -263,7 +295,8 @@ public final class HarmOracle {
                     .or(new DerivedWrites(comparison)::findViolation)
                     .or(new SupersededRecords(comparison)::findViolation))
         .or(() -> findDecisiveDifference(comparison, wins))
-        .or(new AbandonedWrites(comparison)::findViolation);
+        .or(new AbandonedWrites(comparison)::findViolation)
+        .or(new SurplusAmounts(comparison)::findViolation);
   }
 
   private Optional<Violation> findReversal(Comparison ordered, BenignDifferences benign) {

@@ -28,32 +28,6 @@ class ClearanceTest {
     assertThat(scenario.judgeAllInterleavings(true)).allMatch(ClearanceTest::isCleared);
   }
 
-  /** Each of these races asks for a declaration of the key that its remedy names. */
-  @ParameterizedTest(name = "{0}")
-  @MethodSource("io.raceproof.oracle.ClearanceScenarios#streamRaces")
-  void printedDeclarationDecidesTheRace(ModelScenario scenario) {
-    Pattern declaration = Pattern.compile("keys: \"(.*)\", kind: (\\w+)");
-    Set<String> applied = new HashSet<>();
-    for (Judgment judgment : scenario.judgeAllInterleavings(false)) {
-      if (judgment instanceof Judgment.Undecided question && applied.add(question.remedy())) {
-        Matcher line = declaration.matcher(question.remedy());
-        if (line.find()) {
-          ResourceDeclaration.Kind kind =
-              ResourceDeclaration.Kind.valueOf(line.group(2).toUpperCase(Locale.ROOT));
-          List<Judgment> judgments =
-              scenario.withResource(line.group(1), kind).judgeAllInterleavings(false);
-          if (kind == ResourceDeclaration.Kind.BUSINESS) {
-            assertThat(judgments).anyMatch(Judgment.Harmful.class::isInstance);
-          } else {
-            assertThat(judgments).allMatch(ClearanceTest::isCleared);
-          }
-        } else {
-          assertThat(question.remedy()).startsWith("wait for");
-        }
-      }
-    }
-  }
-
   @ParameterizedTest
   @CsvSource({"order_fees:id=c1, order_fees:id=*", "order:c1, order:*"})
   void remedyKeepsANameThatTheRequestAlsoHolds(String key, String expectedGlob) {

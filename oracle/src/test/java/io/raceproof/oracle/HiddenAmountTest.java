@@ -14,7 +14,8 @@ class HiddenAmountTest {
   static Stream<ModelScenario> streamRaces() {
     return Stream.of(
         createCooldown(List.of("70", "80")),
-        createDebounce(70).withResource("wallet:*", ResourceDeclaration.Kind.BUSINESS),
+        createDebounce(70, List.of("o1", "o2"))
+            .withResource("wallet:*", ResourceDeclaration.Kind.BUSINESS),
         createGuardedSale(List.of("u1", "u2"), "reserved"),
         createGuardedSale(List.of("u1", "u1"), "reserved"),
         ModelScenario.createTwin("a clamped debit reports the amount of a stale read")
@@ -113,7 +114,7 @@ class HiddenAmountTest {
 
   @Test
   void undeclaredSurplusBehindALimitIsUndecided() {
-    assertUndecided(createDebounce(70));
+    assertUndecided(createDebounce(70, List.of("o1", "o2")));
   }
 
   @Test
@@ -146,16 +147,20 @@ class HiddenAmountTest {
   }
 
   private static ModelScenario createDebounce(long amount) {
+    return createDebounce(amount, List.of("o1", "o1"));
+  }
+
+  private static ModelScenario createDebounce(long amount, List<String> orders) {
     return ModelScenario.createTwin("a debit of " + amount + " passes a debounce twice")
         .withValue("wallet:w1", 100)
         .withRequests(
             "/pay?wallet=w1&order=",
-            List.of("o1", "o1"),
+            orders,
             (client, order) -> {
-              if (client.getNumber("brief:submitted:o1") > 0) {
+              if (client.getNumber("brief:submitted:w1") > 0) {
                 return "refused";
               }
-              client.increment("brief:submitted:o1", 1);
+              client.increment("brief:submitted:w1", 1);
               client.increment("wallet:w1", -amount);
               return "paid";
             });

@@ -230,6 +230,28 @@ final class ModelClient {
         });
   }
 
+  /** Calls the third party, and stops waiting before it answers. */
+  void postWithTimeout(String path, String body, String idempotencyKey) {
+    replayOrRun(
+        () -> {
+          Operation sent =
+              createExchange(
+                  "gateway:443",
+                  path,
+                  List.of(new HttpHeader("idempotency-key", idempotencyKey)),
+                  body,
+                  "",
+                  200);
+          addStep(
+              EventKind.CALL,
+              new Operation(
+                  Protocol.HTTP, sent.target(), sent.request(), Bytes.EMPTY, Completion.TIMED_OUT),
+              List.of(),
+              RunStep.Execution.RECORDED);
+          return "";
+        });
+  }
+
   private Result write(String name, Object value, AccessType type, String reply) {
     store.putValue(name, Objects.toString(value, null));
     return new Result(type, reply);

@@ -42,11 +42,15 @@ final class ModelLaboratory implements Laboratory {
   }
 
   Trial createTrial(boolean ordered) {
+    return createTrial(ordered, "contested");
+  }
+
+  Trial createTrial(boolean ordered, String contestedKey) {
     return new Trial(
         createStore().takeSnapshot(),
         streamOrders(List.of()).skip(1).toList(),
         ordered ? actors : List.of(),
-        ModelStore.toResource("contested"));
+        ModelStore.toResource(contestedKey));
   }
 
   List<Subject.Suspect> listInterleavings(List<Integer> firstSteps) {

@@ -30,6 +30,7 @@ final class ModelScenario {
   private final List<Invariant> invariants = new ArrayList<>();
 
   private boolean ordered;
+  private String contestedKey = "contested";
   private List<Boolean> pageSettings = List.of(false, true);
   private List<Integer> firstSteps = List.of();
 
@@ -86,6 +87,11 @@ final class ModelScenario {
     return pageSettings;
   }
 
+  ModelScenario withContested(String key) {
+    contestedKey = key;
+    return this;
+  }
+
   ModelScenario withIssueOrder() {
     ordered = true;
     return this;
@@ -106,6 +112,11 @@ final class ModelScenario {
    * reader.
    */
   List<Judgment> judgeAllInterleavings(boolean withPages) {
+    return judgeAllInterleavings(withPages, Declarations.NONE);
+  }
+
+  /** {@code added} takes precedence over the scenario's own declarations. */
+  List<Judgment> judgeAllInterleavings(boolean withPages, Declarations added) {
     List<Dependency> dependencies =
         Stream.of("*/charges", "*/transfers")
             .map(
@@ -120,8 +131,8 @@ final class ModelScenario {
     ModelLaboratory laboratory = new ModelLaboratory(seed, requests, withPages);
     HarmOracle oracle =
         new HarmOracle(
-            laboratory.createTrial(ordered),
-            new Declarations(dependencies, resources, invariants, Duration.ofSeconds(60)),
+            laboratory.createTrial(ordered, contestedKey),
+            added.withFallback(new Declarations(dependencies, resources, invariants, Duration.ofSeconds(60))),
             laboratory);
     return laboratory.listInterleavings(firstSteps).stream().map(oracle::judgeRun).toList();
   }

@@ -10,6 +10,10 @@ import io.raceproof.protocol.config.ResourceDeclaration;
 /** What every step of a judgment may consult. */
 public record Context(
     Trial trial, Declarations declarations, Laboratory laboratory, Observer observer) {
+  public Context withObserver(Observer replacement) {
+    return new Context(trial, declarations, laboratory, replacement);
+  }
+
   public boolean isBusiness(Cell cell) {
     return isDeclared(cell, ResourceDeclaration.Kind.BUSINESS);
   }

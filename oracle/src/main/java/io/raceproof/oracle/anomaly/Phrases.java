@@ -1,5 +1,6 @@
 package io.raceproof.oracle.anomaly;
 
+import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Tokens;
@@ -54,9 +55,16 @@ public final class Phrases {
             .distinct()
             .collect(Collectors.joining(" or "));
     return describeCell(cell)
-        + (cell.element() == null ? " ends as " : cell.isState() ? " occurs " : " is accepted ")
+        + (cell.element() == null ? " ends as " : cell.isState() ? " occurs " : describeAcceptance(comparison))
         + describeValue(cell, suspect)
         + (expected.isEmpty() ? "" : " instead of " + expected);
+  }
+
+  /** Returns the verb for a call's count. Of a call that timed out, only its sending is known. */
+  public static String describeAcceptance(Comparison comparison) {
+    return comparison.getSuspect().getCalls().stream().anyMatch(OutsideCall::presumedAccepted)
+        ? " is sent "
+        : " is accepted ";
   }
 
   /** Describes the first of {@code edges}, which is the blamed one. */

@@ -159,6 +159,9 @@ public record Healing(Comparison comparison) {
                                             probe.probe().withDelay(comparison.getMaxStaleness())))
                                 .filter(later -> later.streamAccesses(cell).findAny().isEmpty())
                                 .isPresent());
+        if (abandoned && recordsAmounts(cell, bound)) {
+          return Optional.empty();
+        }
         return Optional.of(
             new Repair(
                 key + " has no effect after max_staleness",
@@ -210,6 +213,35 @@ public record Healing(Comparison comparison) {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether the requests add amounts of their own to the number, and no code uses it to admit
+   * requests or to show the current period. The key is then a record, and no state of a window.
+   */
+  private boolean recordsAmounts(Cell cell, List<Probes.BoundProbe> probes) {
+    return probes.stream().allMatch(Probes.BoundProbe::own)
+        && new Probes(comparison).isNumber(cell)
+        && comparison.getInputs().belongsToEntity(cell)
+        && !comparison.getSoloRun(0).agreesOn(cell, comparison.getSoloRun(1))
+        && comparison.streamActors().allMatch(actor -> addsOwnArgument(cell, actor))
+        && new Decisions(comparison)
+            .findDecisionByNumber(List.of(cell), /* withOwnProbes= */ true)
+            .isEmpty();
+  }
+
+  private boolean addsOwnArgument(Cell cell, int actor) {
+    return comparison
+        .getSoloRun(actor)
+        .findNumber(cell)
+        .flatMap(after -> comparison.getSeed().findNumber(cell).map(after::subtract))
+        .filter(
+            amount ->
+                comparison
+                    .getInputs()
+                    .collectOwnWords(actor)
+                    .contains(amount.abs().toBigInteger().toString()))
+        .isPresent();
   }
 
   /**

@@ -93,14 +93,27 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                             seeded ->
                                 comparison.haveSamePattern(
                                     seeded.getKey(), comparison.findConcreteKey(cell)))
-                    || comparison
+                    || (comparison
                         .getSuspect()
                         .streamWrites(cell)
-                        .allMatch(write -> write.getType() == AccessType.INCREMENT));
+                        .allMatch(write -> write.getType() == AccessType.INCREMENT)
+                        && !marksRepeat(cell)));
     return checked.stream().anyMatch(counts)
         && ((checked.stream().allMatch(new Healing(comparison)::expiresInTime)
                 && !refusals.get(0).outlastsExpiry())
             || refusals.get(0).lapsesInTime());
+  }
+
+  /**
+   * Whether a new, expiring counter refuses the first repeat of one request. It then admits one
+   * request, exactly as a flag does, and counts no rate.
+   */
+  private boolean marksRepeat(Cell counter) {
+    return comparison.listActors().size() == 2
+        && comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
+        && comparison.streamActors().allMatch(actor -> comparison.getInputs().collectOwnWords(actor).isEmpty())
+        && "1".equals(comparison.getSoloRun(0).getValue(counter))
+        && !isLasting(counter);
   }
 
   public boolean isAnswered() {

@@ -1,5 +1,11 @@
 package io.raceproof.oracle.harm;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Collections;
+import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Tokens;
@@ -12,8 +18,9 @@ public final class Remedies {
   public static String declareCell(Comparison comparison, Cell cell) {
     String name = cell.getKey().key();
     return cell.isState()
-        ? "resources: [{keys: \"%s\", kind: business}] (or kind: bookkeeping)"
-            .formatted(inferGlob(comparison, name))
+        ? listDecidingGlobs(comparison, cell).stream()
+            .map("{keys: \"%s\", kind: business}"::formatted)
+            .collect(Collectors.joining(", ", "resources: [", "] (or kind: bookkeeping)"))
         : "dependencies: [{match: \"%s *%s\", kind: effect, repeatable: true}] (or kind: query)"
             .formatted(
                 name.substring(0, name.indexOf(' ')),
@@ -21,6 +28,25 @@ public final class Remedies {
                     .getInputs()
                     .inferPattern(name.substring(name.indexOf('/')))
                     .replace(KeyPattern.PLACEHOLDER, "*"));
+  }
+
+  /**
+   * A run that agrees with one reference in {@code cell} differs from it in another key, which must
+   * be declared too.
+   */
+  private static Set<String> listDecidingGlobs(Comparison comparison, Cell cell) {
+    Set<String> globs = new LinkedHashSet<>(List.of(inferGlob(comparison, cell.getKey().key())));
+    for (Observation reference : comparison.listReferences()) {
+      List<String> differing =
+          comparison.listDifferences(reference).stream()
+              .filter(Cell::isState)
+              .map(other -> inferGlob(comparison, other.getKey().key()))
+              .toList();
+      if (Collections.disjoint(differing, globs)) {
+        differing.stream().limit(1).forEach(globs::add);
+      }
+    }
+    return globs;
   }
 
   /** For a difference that no declaration can turn into a proof. */

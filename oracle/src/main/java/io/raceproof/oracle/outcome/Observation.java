@@ -47,16 +47,22 @@ public final class Observation {
    *
    * @param unmaskedCells cells that depend on another actor, and so are never noise
    * @param accumulatedTtlKeys keys whose time to live is a quantity that actors add to
+   * @param acceptsTimeouts as in {@link OutsideCall#listAll}
    */
   record Settings(
       Declarations declarations,
       Laboratory laboratory,
       Set<Cell> unmaskedCells,
       Set<Resource> accumulatedTtlKeys,
+      boolean acceptsTimeouts,
       StoreState seed,
       @Nullable MaskedValues maskedValues) {
     Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
-      return new Settings(declarations, laboratory, unmasked, accumulatedTtlKeys, seed, values);
+      return new Settings(declarations, laboratory, unmasked, accumulatedTtlKeys, acceptsTimeouts, seed, values);
+    }
+
+    private List<OutsideCall> listCalls(Run run) {
+      return OutsideCall.listAll(run, declarations, acceptsTimeouts);
     }
 
     private String getRepresentative(Cell location, String text) {
@@ -69,7 +75,7 @@ public final class Observation {
     this.run = run;
     this.repetition = repetition;
     accesses = StepAccess.listAll(run);
-    calls = OutsideCall.listAll(run, settings.declarations);
+    calls = settings.listCalls(run);
     List<Item> items = listItems(run, settings);
     List<Item> masked =
         Item.maskAll(items, run.equals(repetition) ? items : listItems(repetition, settings));
@@ -361,7 +367,7 @@ public final class Observation {
       items.add(new Item(Cell.Kind.STATE, entry.key(), leaves));
     }
     for (OutsideCall call :
-        OutsideCall.selectAccepted(OutsideCall.listAll(run, settings.declarations))) {
+        OutsideCall.selectAccepted(settings.listCalls(run))) {
       items.add(
           new Item(
               call.effect() == null ? Cell.Kind.CALL : Cell.Kind.EFFECT,

@@ -46,6 +46,11 @@ public final class Observer {
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
   public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
+    this(trial, laboratory, declarations, /* acceptsTimeouts= */ false);
+  }
+
+  private Observer(
+      Trial trial, Laboratory laboratory, Declarations declarations, boolean acceptsTimeouts) {
     this.trial = trial;
     this.laboratory = laboratory;
     rawSettings =
@@ -54,6 +59,7 @@ public final class Observer {
             laboratory,
             Set.of(),
             findAccumulatedTtlKeys(trial, laboratory),
+            acceptsTimeouts,
             trial.seed(),
             null);
   }
@@ -63,6 +69,11 @@ public final class Observer {
     Observer observer = new Observer(trial, laboratory, rawSettings.declarations());
     observer.dataCells.addAll(cells);
     return observer;
+  }
+
+  /** Returns an observer for which a repeatable effect that timed out has been accepted. */
+  public Observer withAcceptedTimeouts() {
+    return new Observer(trial, laboratory, rawSettings.declarations(), /* acceptsTimeouts= */ true);
   }
 
   public Observation observeSeed() {

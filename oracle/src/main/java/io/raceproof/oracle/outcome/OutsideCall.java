@@ -1,5 +1,6 @@
 package io.raceproof.oracle.outcome;
 
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
@@ -22,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the index of {@code step} in its run
  * @param effect the declaration, if the call is a declared effect
+ * @param presumedAccepted whether the call counts as accepted although its caller's timeout expired
  */
-public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) {
+public record OutsideCall(
+    int index, RunStep step, @Nullable Dependency effect, boolean presumedAccepted) {
   /**
    * Lists the run's stubbed calls, except declared queries and undeclared calls with a safe method.
+   * With {@code acceptsTimeouts}, a repeatable effect that timed out is presumed to be accepted.
    */
-  public static List<OutsideCall> listAll(Run run, Declarations declarations) {
+  static List<OutsideCall> listAll(Run run, Declarations declarations, boolean acceptsTimeouts) {
     List<OutsideCall> calls = new ArrayList<>();
     for (int index = 0; index < run.steps().size(); index++) {
       RunStep step = run.steps().get(index);
@@ -42,9 +46,12 @@ public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) 
                           request.method(), step.event().operation().target() + request.getPath()));
       Dependency.Kind kind = dependency.map(Dependency::kind).orElse(Dependency.Kind.OPAQUE);
       if (kind == Dependency.Kind.EFFECT) {
-        calls.add(new OutsideCall(index, step, dependency.orElseThrow()));
+        Dependency effect = dependency.orElseThrow();
+        boolean timedOut = step.event().operation().completion() == Completion.TIMED_OUT;
+        calls.add(
+            new OutsideCall(index, step, effect, acceptsTimeouts && timedOut && effect.repeatable()));
       } else if (kind == Dependency.Kind.OPAQUE && !Messages.hasSafeMethod(step.event())) {
-        calls.add(new OutsideCall(index, step, null));
+        calls.add(new OutsideCall(index, step, null, /* presumedAccepted= */ false));
       }
     }
     return calls;
@@ -58,12 +65,12 @@ public record OutsideCall(int index, RunStep step, @Nullable Dependency effect) 
     Set<String> idempotencyKeys = new HashSet<>();
     List<OutsideCall> accepted = new ArrayList<>();
     for (OutsideCall call : calls) {
-      if (Messages.decodeResponse(call.getEvent())
+      if ((call.presumedAccepted || Messages.decodeResponse(call.getEvent())
               .filter(
                   response ->
                       response.status() / 100 == 2
                           || response.status() == HttpURLConnection.HTTP_SEE_OTHER)
-              .isPresent()
+              .isPresent())
           && call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true)) {
         accepted.add(call);
       }
